@@ -53,7 +53,7 @@ fn look_up_records<'a>(
             Some(_) if has_result && request.after.is_none() => {}
             Some(session) => {
                 session.prefetch_replies();
-                mutation_sessions.extend(operation.is_mutation().then_some((client, session)));
+                mutation_sessions.extend(operation.is_mutation().then_some((request, session)));
             }
             None if sessions.is_cached(client) || operation.origin_shard() != shard => {}
             None => planner.add_session(index, client),
@@ -66,8 +66,14 @@ fn look_up_records<'a>(
         }
     }
     planner.search_keys();
-    let reply_keys = (mutation_sessions.iter())
-        .map(|(client, session)| Key::for_reply_slot(*client, session.predict_slot()));
+    let runs = mutation_sessions.chunk_by(|first, second| first.0.id.client == second.0.id.client);
+    let reply_keys =
+        runs.flat_map(|run| run.iter().enumerate()).map(|(index, (request, session))| {
+            Key::for_reply_slot(
+                request.id.client,
+                session.predict_slot(request.acknowledged_below, index),
+            )
+        });
     context.node.store().prefetch_writes(reply_keys);
 }
 

@@ -97,11 +97,19 @@ impl Session {
         self.free_slots.last().inspect(|slot| prefetch_value(*slot));
     }
 
-    /// Returns the slot that the next mutation probably takes.
+    /// Returns the slot that a mutation with `acknowledged_below` probably takes after `earlier_count` others.
     #[inline]
-    pub fn predict_slot(&self) -> u64 {
-        let oldest_slot = self.replies.front().map(|(slot, _)| slot);
-        oldest_slot.or(self.free_slots.last()).copied().unwrap_or(0)
+    pub fn predict_slot(&self, acknowledged_below: Sequence, earlier_count: usize) -> u64 {
+        let freed_count = match acknowledged_below > self.acknowledged_below {
+            true => self.replies.partition_point(|(_, it)| it.sequence < acknowledged_below),
+            false => 0,
+        };
+        let free_count = self.free_slots.len();
+        match (free_count + freed_count).checked_sub(earlier_count + 1) {
+            None => (self.replies.len() - freed_count + earlier_count) as u64,
+            Some(index) if index < free_count => self.free_slots[index],
+            Some(index) => self.replies[index - free_count].0,
+        }
     }
 
     /// Frees the slots of the mutations before `below`, and of those in `selective`.
