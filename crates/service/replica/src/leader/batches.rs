@@ -4,7 +4,7 @@ use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::Key;
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    ClientId, Name, Operation, Proposal, Refusal, ReplyMode, Request, RequestId, TransactionMessage,
+    Name, Operation, Proposal, Refusal, ReplyMode, Request, RequestId, TransactionMessage,
 };
 use flushline_store::BatchLookup;
 use smallvec::SmallVec;
@@ -96,12 +96,6 @@ impl Leader {
         Snapshot::new(context, &self.scheduler.locks, can_list)
     }
 
-    /// Call it when a request of `client` is admitted, so that the CPU cache miss ends before its batch runs.
-    #[inline]
-    pub fn prefetch_session(&self, client: ClientId) {
-        self.state.sessions.prefetch_session(client);
-    }
-
     /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.
     pub fn execute_requests(
         &mut self,
@@ -111,7 +105,10 @@ impl Leader {
     ) -> usize {
         self.run_read_slot_waiters(context);
         let (store, has_lookups) = (context.node.store_mut(), results.lookups.is_some());
+        // The requests that have executed since these were admitted have displaced them from the CPU cache.
+        attempts.iter().for_each(|attempt| prefetch_value(&*attempt.request));
         results.prefetch_reads();
+        attempts.iter().for_each(|it| self.state.sessions.prefetch_session(it.request.id.client));
         match results.lookups.take() {
             Some((lookups, counts)) => {
                 store.record_read_counts(counts);
@@ -164,7 +161,7 @@ impl Leader {
         };
         tasks().for_each(prefetch_value);
         for (_, Proposal { request, locks, facts, .. }) in proposals.clone() {
-            self.prefetch_session(request.id.client);
+            self.state.sessions.prefetch_session(request.id.client);
             prefetch_value(&locks[..]);
             prefetch_value(&facts[..]);
         }

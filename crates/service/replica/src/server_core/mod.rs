@@ -246,9 +246,6 @@ impl ServerCore {
     fn admit_last_request(&mut self, now: Timestamp) {
         let attempt @ Attempt { request, .. } =
             self.batch.last().expect("the caller has added a request");
-        if let Some(leader) = &self.replica.leader {
-            leader.prefetch_session(request.id.client);
-        }
         let is_mutation = request.call.operation.is_mutation();
         self.recorder.counters.mutation_request_count += u64::from(is_mutation);
         self.recorder.counters.read_request_count += u64::from(!is_mutation);

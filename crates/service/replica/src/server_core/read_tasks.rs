@@ -171,7 +171,10 @@ impl ReadQueue {
     }
 
     pub fn execute_excess_batches(&mut self, replica: &mut Replica, now: Timestamp) {
-        self.execute_batches(replica, now, MAX_QUEUED_REQUESTS);
+        if self.request_count > MAX_QUEUED_REQUESTS {
+            // The next tasks then start together, and need only one wakeup of the readers.
+            self.execute_batches(replica, now, MAX_QUEUED_REQUESTS / 2);
+        }
     }
 
     pub fn execute_all_batches(&mut self, replica: &mut Replica, now: Timestamp) {
