@@ -288,6 +288,14 @@ pub enum Mutant {
     LockIgnoresSharedHolder,
     /// The locks of a closed handle remain.
     CloseKeepsFileLocks,
+    /// A quota's allowance is granted or returned before that is saved.
+    EarlyAllowance,
+    /// A new leader of the quota shard forgets the allowances that its predecessors have granted.
+    FailoverForgetsAllowances,
+    /// A prepared transaction reserves nothing of its shard's allowance.
+    QuotaIgnoresPrepares,
+    /// A call fails with `EDQUOT` by a usage that was measured before it arrived.
+    QuotaUsesOldRemainder,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -370,6 +378,17 @@ impl Mutant {
         )
     }
 
+    /// Whether only the job `quota` executes it.
+    pub fn needs_quotas(self) -> bool {
+        matches!(
+            self,
+            Self::EarlyAllowance
+                | Self::FailoverForgetsAllowances
+                | Self::QuotaIgnoresPrepares
+                | Self::QuotaUsesOldRemainder
+        )
+    }
+
     /// Whether only the jobs `consume` and `lock` execute it.
     pub fn needs_jobs(self) -> bool {
         matches!(
@@ -389,6 +408,9 @@ impl Mutant {
     pub fn violated_promise(self) -> Promise {
         match self {
             Self::EarlyChangelogEntry => Promise::Dependency,
+            Self::EarlyAllowance => Promise::Dependency,
+            Self::FailoverForgetsAllowances | Self::QuotaIgnoresPrepares => Promise::Namespace,
+            Self::QuotaUsesOldRemainder => Promise::Linearizability,
             Self::EarlyFileLockReply => Promise::Durability,
             Self::ChangelogOmitsPrepares
             | Self::CloseOmitsFreeRecord

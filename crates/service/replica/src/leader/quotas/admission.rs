@@ -3,6 +3,7 @@
 //! A participant checks the effects that it predicts, reserves their raises, and adds those to its vote as a fact.
 //! So a new leader finds the reservation in the prepare, and the deciding shard aborts if the prediction was wrong.
 
+use flushline_faults::Mutant;
 use flushline_namespace::Execution;
 use flushline_namespace::quotas::{Charges, InodeUsage, list_charges};
 use flushline_protocol::{
@@ -53,7 +54,7 @@ pub fn update_reservations(
         for (quota, raise) in vote.raises {
             let old = quotas.reservations.remove(&quota).unwrap_or_default();
             let new = if is_prepared { old + raise } else { old.saturating_sub(raise) };
-            if new != QuotaAmount::ZERO {
+            if new != QuotaAmount::ZERO && !Mutant::QuotaIgnoresPrepares.is_active() {
                 quotas.reservations.insert(quota, new);
             }
         }
@@ -161,7 +162,10 @@ impl QuotaManager<'_> {
                 return Err(Stop::Wait(Wait::Tick));
             }
             let remainder = self.state.quotas.negotiations.get(&quota).and_then(|it| it.remainder);
-            if remainder.is_some_and(|(number, left)| task_id.1 < number && !needed.fits_in(left)) {
+            if remainder.is_some_and(|(number, left)| {
+                (task_id.1 < number || Mutant::QuotaUsesOldRemainder.is_active())
+                    && !needed.fits_in(left)
+            }) {
                 return Ok(true);
             }
             shortfalls.push((quota, account.usage, allowance, needed));

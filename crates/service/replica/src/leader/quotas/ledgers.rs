@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use flushline_faults::{Limit, LimitName};
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::Key;
 use flushline_namespace::quotas::{Definition, QuotaKey, Share};
 use flushline_protocol::{
@@ -78,7 +78,11 @@ impl QuotaManager<'_> {
                 QuotaKey::Share(quota, shard) => {
                     // `discard-damage` can remove a definition.
                     if let Some(ledger) = quotas.ledgers.get_mut(&quota) {
-                        ledger.shares.insert(shard, codec::decode(value)?);
+                        let mut share: Share = codec::decode(value)?;
+                        if Mutant::FailoverForgetsAllowances.is_active() {
+                            share.allowance = QuotaAmount::ZERO;
+                        }
+                        ledger.shares.insert(shard, share);
                     }
                 }
                 QuotaKey::Accounting | QuotaKey::Account(_) => return Err(Stop::Malformed),

@@ -13,6 +13,7 @@ mod allowances;
 mod counting;
 mod ledgers;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{QuotaMessage, QuotaTicket, ShardId, TransactionMessage};
 
 pub use self::admission::update_reservations;
@@ -71,7 +72,8 @@ impl QuotaManager<'_> {
             // Whatever follows from it is later in the same log.
             return self.spawn_task(QuotaTask::Message(to, message));
         }
-        let dependency = Dependency::Entry(message.position().lsn);
+        let dependency =
+            Dependency::Entry(message.position().lsn).drop_if_active(Mutant::EarlyAllowance);
         let (context, message) = (&mut *self.context, TransactionMessage::Quota(message));
         match exchange {
             Some(exchange) => {
