@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_client_core::{AUTOMATIC_ID, select_shard, select_stripes};
+use flushline_client_core::select_shard;
 use flushline_dataset::Owner;
 use flushline_protocol::{
     AttributeChanges, Attributes, Child, Errno, FileKind, FileTime, ImportedEntry, ImportedInode,
@@ -123,9 +123,10 @@ fn sample_shard(targets: &mut Targets) -> ShardId {
 }
 
 fn sample_directory_id(targets: &mut Targets) -> InodeId {
-    let stripe_count = 1 + targets.random.sample_below(targets.shard_count) as u16;
-    let striped = select_stripes(stripe_count).filter(|_| targets.random.sample_bool(0.3));
-    striped.unwrap_or_else(|| select_shard(sample_shard(targets)))
+    let shard = sample_shard(targets);
+    let stripe_count = 1 + targets.random.sample_below(targets.shard_count - u64::from(shard.0));
+    let striped = select_shard(shard).to_striped(stripe_count as u16);
+    striped.filter(|_| targets.random.sample_bool(0.5)).unwrap_or(select_shard(shard))
 }
 
 impl User {
@@ -252,7 +253,8 @@ fn build_creation(
     (parent, name): (InodeId, Name),
     directory_id: InodeId,
 ) -> (Owner, Operation) {
-    let (id, kind, mode) = (AUTOMATIC_ID, FileKind::File, 0o777);
+    let shard = parent.find_stripe(&name).shard();
+    let (id, kind, mode) = (select_shard(shard), FileKind::File, 0o777);
     match random.sample_below(20) {
         0..6 => (owner, Operation::Mkdir { parent, name, id: directory_id, mode }),
         6 => (owner, Operation::Symlink { parent, name, id, target: "target".into() }),
