@@ -43,6 +43,7 @@ impl ExecutedState {
             let mut draft = self.draft_entry(context, &effects)?;
             if let Correction::SetInodeCount(_, inode_count) = correction {
                 draft.put(&Key::new(Table::InodeCount), inode_count);
+                self.quotas.restart_counting(context.node.store_mut(), &mut draft)?;
             }
             batch.scanned = self.append_entry(context, &EntryLabel::Internal, draft).lsn;
             tracing::warn!(?correction, "corrected the namespace");

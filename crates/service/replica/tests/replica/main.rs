@@ -16,6 +16,7 @@ mod malformed_records;
 mod notices;
 mod outages;
 mod prepare_sizes;
+mod quotas;
 mod rollback;
 mod scans;
 mod sessions;

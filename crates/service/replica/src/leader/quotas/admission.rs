@@ -156,10 +156,10 @@ impl QuotaManager<'_> {
                     if raise > 0 { usage + raise } else { 0 }
                 },
             );
-            if needed.fits_in(allowance.amount) {
-                continue;
-            } else if accounting.first_uncounted.is_some() {
+            if accounting.first_uncounted.is_some() && needed != QuotaAmount::ZERO {
                 return Err(Stop::Wait(Wait::Tick));
+            } else if needed.fits_in(allowance.amount) {
+                continue;
             }
             let remainder = self.state.quotas.negotiations.get(&quota).and_then(|it| it.remainder);
             if remainder.is_some_and(|(number, left)| {

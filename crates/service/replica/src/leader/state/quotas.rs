@@ -75,9 +75,10 @@ pub fn read_account(
     accounting: Accounting,
     quota: QuotaId,
 ) -> TaskResult<Account> {
-    let account: Option<Account> = read_record(store, &QuotaKey::Account(quota).encode())?;
-    let epoch = accounting.epoch;
-    Ok(account.filter(|it| it.epoch == epoch).unwrap_or(Account { epoch, ..Account::default() }))
+    let account: Account =
+        read_record(store, &QuotaKey::Account(quota).encode())?.unwrap_or_default();
+    let usage = if account.epoch == accounting.epoch { account.usage } else { QuotaAmount::ZERO };
+    Ok(Account { epoch: accounting.epoch, usage, ..account })
 }
 
 /// Lists the charges of `effects` for those inodes of this shard that pass `is_included`.
@@ -118,6 +119,18 @@ impl Quotas {
             self.accounting.set(Some(accounting.unwrap_or_default()));
         }
         Ok(self.accounting.get().filter(|accounting| accounting.quota_count > 0))
+    }
+
+    /// Voids all usages, which include the inodes that `discard-damage` has removed. The next cleanup starts the counting.
+    /// The caller must append `draft` in the same step.
+    pub fn restart_counting(&self, store: &mut Store, draft: &mut DraftEntry) -> TaskResult {
+        if let Some(old) = self.read_accounting(store)? {
+            let new =
+                Accounting { epoch: draft.position.lsn, first_uncounted: Some(InodeId(0)), ..old };
+            draft.put(&QuotaKey::Accounting.encode(), &new);
+            self.accounting.set(Some(new));
+        }
+        Ok(())
     }
 
     /// Adds to `draft` the accounts that `effects` change.
