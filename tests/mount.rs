@@ -4,6 +4,8 @@
 #[path = "mount/acls.rs"]
 mod acls;
 mod common;
+#[path = "mount/credentials.rs"]
+mod credentials;
 #[path = "mount/data.rs"]
 mod data;
 #[path = "mount/deleted_inodes.rs"]

@@ -102,7 +102,7 @@ impl ClientNodeId {
             Err(AccessViolation::Write(call.operation.kind()))
         } else if access.has_root_squash
             && call.caller.has_root_id()
-            && !call.operation.ignores_caller()
+            && !call.operation.is_exempt_from_squash()
         {
             Err(AccessViolation::RootId)
         } else {
@@ -201,10 +201,14 @@ impl Operation {
         }
     }
 
-    /// Whether it checks no permission. The client core sends these by itself, as root.
-    fn ignores_caller(&self) -> bool {
+    /// Whether a node with root squash may send it as root. The client core sends most of these by itself,
+    /// and they check no permission. A mount needs the other two, which reveal no name and no extended attribute.
+    pub fn is_exempt_from_squash(&self) -> bool {
         use OperationKind::*;
-        matches!(self.kind(), Statfs | Fsync | Unwatch | Close | GrantIds)
+        matches!(
+            self.kind(),
+            Statfs | Fsync | Unwatch | Close | GrantIds | LookupParent | GetDeleted
+        )
     }
 }
 

@@ -251,9 +251,13 @@ impl<T> Session<T> {
     pub(crate) fn submit_internal(
         &mut self,
         shared: &mut Shared<T>,
-        caller: Credentials,
+        mut caller: Credentials,
         operation: Operation,
     ) {
+        if shared.config.grant_client.access().has_root_squash && !operation.is_exempt_from_squash()
+        {
+            caller.squash_root();
+        }
         let call = Call { caller, time: FileTime::default(), operation };
         self.submit_call(shared, call, Durability::Sync, None, None);
     }

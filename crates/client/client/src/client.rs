@@ -142,6 +142,11 @@ impl Client {
         self.session.io_thread.is_stopped()
     }
 
+    /// Whether the session has stopped because its node is fenced, so that no new session can succeed.
+    pub fn is_fenced(&self) -> bool {
+        self.session.io_thread.is_fenced()
+    }
+
     /// The id that `flushline cluster evict` takes.
     pub fn session_id(&self) -> ClientId {
         self.session.id
@@ -188,7 +193,11 @@ impl Client {
     /// Its time is set when it is submitted, because a cached read needs none.
     pub(crate) fn build_call(&self, operation: Operation) -> Call {
         let operation = if self.umask == 0 { operation } else { add_umask(operation, self.umask) };
-        Call { caller: self.get_stated_caller(), time: FileTime::default(), operation }
+        let caller = match operation.is_exempt_from_squash() {
+            true => self.caller.clone(),
+            false => self.get_stated_caller(),
+        };
+        Call { caller, time: FileTime::default(), operation }
     }
 
     /// Returns the caller as the service sees it.

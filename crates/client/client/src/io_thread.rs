@@ -136,6 +136,10 @@ impl IoThread {
         self.stop_state.get().is_some()
     }
 
+    pub(crate) fn is_fenced(&self) -> bool {
+        self.stop_state.get().is_some_and(|(error, _)| matches!(**error, DriverError::Fenced))
+    }
+
     pub(crate) fn shard_count(&self) -> u16 {
         self.shard_count.load(Ordering::Relaxed)
     }

@@ -36,6 +36,17 @@ thread_local! {
     static IS_RECEIVING_THREAD: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Keeps the present [`REQUEST_CALLER`] for `future`, which will run in another task.
+pub(crate) fn inherit_caller<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    let caller = REQUEST_CALLER.try_get();
+    async move {
+        match caller {
+            Ok(caller) => REQUEST_CALLER.scope(caller, future).await,
+            Err(_) => future.await,
+        }
+    }
+}
+
 /// Whether the current thread is one of those that read requests from the kernel.
 fn is_receiving_thread() -> bool {
     IS_RECEIVING_THREAD.get()
@@ -123,7 +134,7 @@ impl MountState {
         // Each wrapper would otherwise copy several kilobytes, and the task would hold them twice.
         let (operation, task) = abortable(REQUEST_JOB.scope(
             self.find_job(request),
-            REQUEST_CALLER.scope(request.into(), Box::pin(operation)),
+            REQUEST_CALLER.scope(self.find_effective_caller(request), Box::pin(operation)),
         ));
         let token = Arc::new(());
         let reply_token = Arc::downgrade(&token);

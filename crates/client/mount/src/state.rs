@@ -2,6 +2,7 @@
 
 use std::os::fd::RawFd;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,8 @@ struct Shared {
     data_calls: DataCalls,
     file_locks: FileLocks,
     client: Mutex<Client>,
+    has_root_squash: bool,
+    is_fenced: AtomicBool,
     tables: Mutex<Tables>,
 }
 
@@ -74,7 +77,7 @@ impl MountState {
         options: MountOptions,
         runtime: runtime::Handle,
     ) -> Self {
-        let job = client.job().clone();
+        let (job, has_root_squash) = (client.job().clone(), client.access().has_root_squash);
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
             options,
@@ -86,6 +89,8 @@ impl MountState {
             data_calls: DataCalls::default(),
             file_locks: FileLocks::default(),
             client,
+            has_root_squash,
+            is_fenced: AtomicBool::new(false),
             tables,
         }))
     }
@@ -170,7 +175,7 @@ impl MountState {
     pub fn get_client(&self, caller: Credentials) -> Client {
         let mut client = lock_mutex(&self.0.client).with_caller(caller);
         // The mount reads as root where the kernel has checked the caller, and a squashed root lacks that right.
-        if client.access().has_root_squash
+        if self.has_root_squash()
             && client.caller().uid == 0
             && let Ok(caller) = REQUEST_CALLER.try_get()
         {
@@ -186,9 +191,18 @@ impl MountState {
         self.get_client(Credentials::default())
     }
 
+    /// For the operations that are exempt from root squash.
+    pub fn get_unsquashed_client(&self) -> Client {
+        self.get_root_client().with_caller(Credentials::default())
+    }
+
+    pub async fn lookup_parent(&self, directory: InodeId) -> Result<InodeId, Error> {
+        self.get_unsquashed_client().lookup_parent(directory).await
+    }
+
     /// Logs a failure, replaces an evicted or stopped session, and returns the errno for the kernel.
     pub fn handle_error(&self, error: &Error) -> fuser::Errno {
-        if !matches!(error, Error::Errno(_)) {
+        if !matches!(error, Error::Errno(_) | Error::ReadOnly) && !self.is_fenced() {
             tracing::warn!(%error, "a filesystem operation failed");
         }
         if matches!(error, Error::Failed(Failure::Evicted) | Error::Stopped(_)) {
@@ -197,8 +211,22 @@ impl MountState {
         fuser::Errno::from_i32(error.to_posix().1)
     }
 
+    pub fn has_root_squash(&self) -> bool {
+        self.0.has_root_squash
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.0.is_fenced.load(Ordering::Relaxed)
+    }
+
     pub fn replace_session(&self) {
         let mut client = lock_mutex(&self.0.client);
+        if client.is_fenced() {
+            if !self.0.is_fenced.swap(true, Ordering::Relaxed) {
+                tracing::error!("the credential of this mount is fenced, so every call fails");
+            }
+            return;
+        }
         *client = client.open_session();
         tracing::warn!(client = %client.session_id(), "the mount continues in a new session");
     }

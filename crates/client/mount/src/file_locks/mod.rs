@@ -211,8 +211,12 @@ impl MountState {
         !join_all(closes).await.is_empty()
     }
 
-    /// Whether an owner on `node` may have lost its locks, so that the file's data must not be used.
+    /// Whether an owner on `node` may have lost its locks, so that the file's data must not be used. A fenced
+    /// mount has lost its access to every file.
     pub fn has_doubtful_locks(&self, node: INodeNo) -> bool {
+        if self.is_fenced() {
+            return true;
+        }
         let tables = self.lock_owner_tables();
         tables.owners.range(get_node_keys(node)).any(|(_, (_, owner))| {
             let validity = lock_mutex(&owner.validity);

@@ -26,9 +26,11 @@ use rustix::mount::{
 };
 use tokio::sync::oneshot;
 
+use crate::callers::RequestCaller;
 use crate::callers::threads::ThreadId;
 use crate::convert::GENERATION;
 use crate::kernel::Destination;
+use crate::requests::REQUEST_CALLER;
 use crate::state::MountState;
 
 /// The type of a FUSE file handle without a parent: `FILEID_INO64_GEN`.
@@ -41,6 +43,8 @@ pub(crate) enum Purpose {
 }
 
 pub(crate) struct InternalThread {
+    /// The caller of the request that has started the thread.
+    origin: Option<RequestCaller>,
     pub purpose: Purpose,
     /// `None` while the thread waits for a reply of the mount.
     pub last_reply_time: Option<Instant>,
@@ -55,6 +59,7 @@ impl MountState {
         call: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (state, (sender, receiver)) = (self.clone(), oneshot::channel());
+        let origin = REQUEST_CALLER.try_get().ok();
         // `sender` continues the request on the sending thread, which needs the shared descriptors.
         thread::Builder::new().spawn(move || {
             let run_call = || {
@@ -74,6 +79,7 @@ impl MountState {
                 let id = ThreadId::get_current();
                 let thread = InternalThread {
                     purpose,
+                    origin,
                     last_reply_time: Some(Instant::now()),
                     has_alias: false,
                 };
@@ -88,6 +94,13 @@ impl MountState {
             }));
         })?;
         receiver.await.expect("`call` did not panic")
+    }
+
+    /// With root squash, an internal thread can walk only where the caller that it works for can.
+    pub fn find_effective_caller(&self, request: &fuser::Request) -> RequestCaller {
+        let caller = RequestCaller::from(request);
+        let find_origin = || self.lock_tables().internal_threads.get(&caller.thread)?.origin;
+        self.has_root_squash().then(find_origin).flatten().unwrap_or(caller)
     }
 
     /// Returns `None` for a thread of another process.

@@ -18,6 +18,7 @@ use crate::convert::to_node;
 use crate::internal::Purpose;
 use crate::internal::lock_waits::LOCK_TIMEOUT;
 use crate::kernel::{AttributeReply, PendingUnlink};
+use crate::requests::inherit_caller;
 use crate::state::MountState;
 
 /// Longer than a failover. The caller may not need the shards and locks on the way to the inode.
@@ -190,7 +191,7 @@ impl MountState {
         }
         // A task of its own keeps the lock if the request is aborted.
         let state = self.clone();
-        let task = self.get_runtime().spawn(async move {
+        let task = self.get_runtime().spawn(inherit_caller(async move {
             state.mark_kernel_wait(thread);
             state.wait_for_forced_reply(thread, node).await;
             let stat_twice = |file: &File| file.metadata().and_then(|_| file.metadata()).map(drop);
@@ -205,7 +206,7 @@ impl MountState {
                 return None;
             }
             Some(guard)
-        });
+        }));
         task.await.ok().flatten()
     }
 

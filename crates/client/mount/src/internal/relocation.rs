@@ -167,7 +167,7 @@ impl MountState {
         let names = ignore_missing(self.find_path(directory).await);
         let Some(mut names) = names.map_err(to_io_error)? else {
             // A removed directory has no parent, so it keeps its dentry.
-            let parent = self.get_root_client().lookup_parent(directory).await;
+            let parent = self.lookup_parent(directory).await;
             let is_removed = ignore_missing(parent).map_err(to_io_error)?.is_none();
             return Ok(if is_removed { Attempt::Moved } else { Attempt::Missed });
         };
@@ -197,7 +197,7 @@ impl MountState {
     pub async fn find_path(&self, mut directory: InodeId) -> Result<Vec<Name>, Error> {
         let (client, mut names) = (self.get_root_client(), Vec::new());
         while directory != InodeId::ROOT {
-            let parent = client.lookup_parent(directory).await?;
+            let parent = self.lookup_parent(directory).await?;
             names.push(self.find_name(&client, parent, directory).await?);
             directory = parent;
         }

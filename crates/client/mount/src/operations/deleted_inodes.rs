@@ -49,13 +49,12 @@ impl MountState {
     }
 
     async fn fetch_deleted_inode(&self, id: InodeId) -> Result<Box<DeletedInode>, Error> {
-        let client = &self.get_root_client();
+        let client = &self.get_unsquashed_client();
         let mut stripes = try_join_all(id.iter_stripes().map(|inode| async move {
             match client.execute(Operation::GetDeleted { inode }).await.map(|reply| reply.success) {
                 Ok(Success::Deleted(deleted)) => Ok(deleted),
                 Ok(_) => Err(Error::UnexpectedReply(OperationKind::GetDeleted)),
-                // A client with root squash gets `EPERM`.
-                Err(Error::Errno(Errno::EEXIST | Errno::EPERM)) => Err(Errno::ENOENT.into()),
+                Err(Error::Errno(Errno::EEXIST)) => Err(Errno::ENOENT.into()),
                 Err(error) => Err(error),
             }
         }))

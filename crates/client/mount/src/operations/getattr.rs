@@ -93,7 +93,7 @@ impl MountState {
         node: INodeNo,
         getattr: &Getattr,
     ) -> Result<bool, Error> {
-        let parent = self.get_root_client().lookup_parent(to_inode(node)).await;
+        let parent = self.lookup_parent(to_inode(node)).await;
         let Some(parent) = ignore_missing(parent)?.map(to_node) else {
             // No lookup can move the dentry of a removed directory, and a stale `..` could leave a chroot.
             let parent = to_node(self.fetch_last_parent(node).await?);

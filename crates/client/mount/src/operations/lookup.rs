@@ -218,7 +218,7 @@ impl MountState {
 
     /// Returns the last parent of a removed directory.
     async fn fetch_parent(&self, node: INodeNo) -> Result<InodeId, Error> {
-        match ignore_missing(self.get_root_client().lookup_parent(to_inode(node)).await)? {
+        match ignore_missing(self.lookup_parent(to_inode(node)).await)? {
             Some(parent) => Ok(parent),
             None => self.fetch_last_parent(node).await,
         }

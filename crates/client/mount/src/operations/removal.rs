@@ -156,6 +156,6 @@ impl MountState {
     }
 
     pub async fn is_live_directory(&self, id: InodeId) -> Result<bool, Error> {
-        Ok(ignore_missing(self.get_root_client().lookup_parent(id).await)?.is_some())
+        Ok(ignore_missing(self.lookup_parent(id).await)?.is_some())
     }
 }

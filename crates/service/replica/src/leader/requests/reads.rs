@@ -68,7 +68,12 @@ pub fn run_read(
     }
     match call.operation {
         Operation::GetDeleted { inode } if result == Err(Errno::ENOENT) => {
-            let deleted = state.deleted_inodes.find_inode(inode).ok_or(Errno::ENOENT);
+            let mut deleted = state.deleted_inodes.find_inode(inode).ok_or(Errno::ENOENT);
+            if let Some(deleted) =
+                deleted.as_mut().ok().filter(|_| id.client.access().has_root_squash)
+            {
+                deleted.inode.xattrs.clear();
+            }
             result = deleted.map(|deleted| Success::Deleted(deleted.into()));
         }
         _ if result.is_err() => {}
