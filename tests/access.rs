@@ -140,6 +140,153 @@ fn evicted_client_stays_rejected_after_a_restart() {
     }
 }
 
+/// Returns the connector of a new node, and a client id of that node.
+fn add_node(cluster: &TestCluster, name: &str, options: &str) -> (Connector, u64) {
+    let directory = tempfile::tempdir().unwrap();
+    cluster.run(&format!("cluster add-client {name} {} {options}", directory.path().display()));
+    let connector = ClusterDirectory::new(directory.path()).load_client_connector().unwrap();
+    let client = ClientId(1).with_node(connector.node());
+    (connector, client.0)
+}
+
+fn wrap_for_relay(message: &ClientMessage) -> ClientMessage {
+    let server = ReplicaId { shard: ShardId(1), index: ReplicaIndex(0) };
+    let payload = RelayPayload::encode_message(message);
+    ClientMessage::Relay(ClientEnvelope { server, second_relay: None, payload })
+}
+
+#[test]
+fn node_token_is_valid_for_no_other_node_restriction_or_role() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let directory = ClusterDirectory::new(cluster.path());
+    let node = add_node(&cluster, "a", "--read-only").0.node().unwrap();
+    let cluster_id = directory.load_topology().unwrap().cluster_id;
+    let token = directory.load_secrets().unwrap().derive_node_token(cluster_id, node);
+    let connect =
+        |identity| connect_with(&cluster, &Connector::new(identity, token.clone(), None).unwrap());
+    connect(Identity::Node(node))
+        .call::<ServerMessage>(&ClientMessage::FindLeader, TIMEOUT)
+        .unwrap();
+    let nodes = [(node.number() + 1, node.access()), (node.number(), NodeAccess::default())]
+        .map(|(number, access)| Identity::Node(ClientNodeId::new(number, access).unwrap()));
+    let roles =
+        [Identity::Client, Identity::Admin, Identity::Monitor, Identity::Peer(Default::default())];
+    for identity in nodes.into_iter().chain(roles) {
+        assert!(get_rejection(&mut connect(identity), &()).contains("token is not valid"));
+    }
+}
+
+#[test]
+fn server_enforces_the_restrictions_of_a_node_directly_and_as_a_relay() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let [(read_only, reader), (squashed, user)] = [("a", "--read-only"), ("b", "--root-squash")]
+        .map(|(name, flag)| add_node(&cluster, name, flag));
+    let getattr = Operation::Getattr { inode: InodeId::ROOT };
+    let unlink = Operation::Unlink { parent: InodeId::ROOT, name: Name::new("a").unwrap() };
+    for (connector, request, expected) in [
+        (&read_only, build_request(reader, unlink), "read-only"),
+        (&read_only, build_request(user, getattr.clone()), "does not belong"),
+        (&read_only, build_request(1, getattr.clone()), "does not belong"),
+        (&squashed, build_request(user, getattr), "root squash"),
+    ] {
+        for message in [wrap_for_relay(&request), request] {
+            let reason = get_rejection(&mut connect_with(&cluster, connector), &message);
+            assert!(reason.contains(expected), "{reason}");
+        }
+    }
+}
+
+#[test]
+fn fence_covers_open_connections_datagrams_and_a_relay() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let (connector, client) = add_node(&cluster, "a", "");
+    let build_statfs =
+        |client, shard| build_request(client, Operation::Statfs { shard: ShardId(shard) });
+    let mut connection = connect_with(&cluster, &connector);
+    // A repeated request can get a second answer, so each round has its own session.
+    let [before, after] = [(); 2].map(|()| DatagramClient::open(&cluster, &connector));
+    let mut call_on_each_route = |mut datagrams: DatagramClient| {
+        let direct = connection.call(&build_statfs(client, 0), TIMEOUT).unwrap();
+        let relayed = connection.call(&wrap_for_relay(&build_statfs(client, 1)), TIMEOUT).unwrap();
+        let ServerMessage::Relay(envelope) = relayed else { panic!("{relayed:?}") };
+        // The server ignores this one, so the next answer is for the client of the node.
+        datagrams.send_payload(&codec::encode(&build_statfs(1, 0)));
+        [
+            direct,
+            envelope.payload.decode_message().unwrap(),
+            datagrams.call(&build_statfs(client, 0)),
+        ]
+    };
+    for answer in call_on_each_route(before) {
+        assert!(
+            matches!(&answer, ServerMessage::Reply(it) if it.id.client.0 == client),
+            "{answer:?}"
+        );
+    }
+    cluster.run("cluster fence a");
+    for answer in call_on_each_route(after) {
+        assert!(
+            matches!(answer, ServerMessage::Refusal { reason: Refusal::Fenced, .. }),
+            "{answer:?}"
+        );
+    }
+}
+
+/// A datagram session with the first server of a cluster.
+struct DatagramClient {
+    endpoint: Endpoint,
+    session: DatagramSession,
+    socket: DatagramSocket,
+    port: u16,
+}
+
+fn wait_for_input(endpoint: &mut Endpoint, deadline: Instant) {
+    assert!(Instant::now() < deadline, "the server did not answer");
+    endpoint.wait(Some(Duration::from_millis(100))).unwrap();
+}
+
+impl DatagramClient {
+    fn open(cluster: &TestCluster, connector: &Connector) -> Self {
+        let topology = ClusterDirectory::new(cluster.path()).load_topology().unwrap();
+        let (mut endpoint, deadline) = (Endpoint::new().unwrap(), Instant::now() + TIMEOUT);
+        let connection =
+            endpoint.connect(topology.get_address(Default::default()).unwrap(), connector);
+        endpoint.send(connection, &ClientMessage::OpenDatagrams);
+        endpoint.flush();
+        let offer = loop {
+            wait_for_input(&mut endpoint, deadline);
+            if let Some(Event::Frame { payload, .. }) = endpoint.next_event()
+                && let Ok(ServerMessage::Datagrams(offer)) = codec::decode(payload)
+            {
+                break offer;
+            }
+        };
+        let session = endpoint.create_datagram_session(connection, offer.session).unwrap();
+        let socket = DatagramSocket::open(&endpoint, session.local_ip(), 0).unwrap();
+        Self { endpoint, session, socket, port: offer.udp_port }
+    }
+
+    fn send_payload(&mut self, message: &[u8]) {
+        let mut payload = Payload::default();
+        assert!(payload.append_encoded(&self.session, message));
+        self.socket.send_datagram(&mut self.session, self.port, DatagramKind::Frames, &mut payload);
+    }
+
+    /// A datagram may be dropped with an invalid one before it, so `request` is repeated as by a client.
+    fn call(&mut self, request: &ClientMessage) -> ServerMessage {
+        let (mut buffer, deadline) = (vec![0; MAX_DATAGRAM_BYTES], Instant::now() + TIMEOUT);
+        loop {
+            self.send_payload(&codec::encode(request));
+            wait_for_input(&mut self.endpoint, deadline);
+            assert!(!matches!(self.endpoint.next_event(), Some(Event::Closed { .. })));
+            if let Some(datagram) = self.socket.receive_datagram(&mut buffer) {
+                let (_, mut frames) = self.session.open_datagram(datagram).unwrap();
+                return codec::decode(frames.next().unwrap()).unwrap();
+            }
+        }
+    }
+}
+
 #[test]
 fn invalid_name_is_rejected() {
     let cluster = TestCluster::start("--shards 1 --replicas 1");
@@ -153,49 +300,12 @@ fn invalid_name_is_rejected() {
 #[test]
 fn truncated_request_in_a_datagram_is_ignored() {
     let cluster = TestCluster::start("--shards 1 --replicas 1");
-    let directory = ClusterDirectory::new(cluster.path());
-    let address = directory.load_topology().unwrap().get_address(Default::default()).unwrap();
-    let mut endpoint = Endpoint::new().unwrap();
-    let connection =
-        endpoint.connect(address, &directory.load_connector(Identity::Client).unwrap());
-    endpoint.send(connection, &ClientMessage::OpenDatagrams);
-    endpoint.flush();
-    let deadline = Instant::now() + TIMEOUT;
-    let wait_for_input = |endpoint: &mut Endpoint| {
-        assert!(Instant::now() < deadline, "the server did not answer");
-        endpoint.wait(Some(Duration::from_millis(100))).unwrap();
-    };
-    let offer = loop {
-        wait_for_input(&mut endpoint);
-        if let Some(Event::Frame { payload, .. }) = endpoint.next_event()
-            && let Ok(ServerMessage::Datagrams(offer)) = codec::decode(payload)
-        {
-            break offer;
-        }
-    };
-    let mut session = endpoint.create_datagram_session(connection, offer.session).unwrap();
-    let socket = DatagramSocket::open(&endpoint, session.local_ip(), 0).unwrap();
-    let encode_request =
-        |client| codec::encode(&build_request(client, Operation::Getattr { inode: InodeId::ROOT }));
-    let send_payload = |session: &mut DatagramSession, message: &[u8]| {
-        let mut payload = Payload::default();
-        assert!(payload.append_encoded(session, message));
-        socket.send_datagram(session, offer.udp_port, DatagramKind::Frames, &mut payload);
-    };
-    let truncated = encode_request(1);
-    (1..truncated.len()).for_each(|length| send_payload(&mut session, &truncated[..length]));
-
-    // A datagram may be dropped with the invalid one before it, so the request is repeated as by a client.
-    let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
-    let answer = loop {
-        send_payload(&mut session, &encode_request(2));
-        wait_for_input(&mut endpoint);
-        assert!(!matches!(endpoint.next_event(), Some(Event::Closed { .. })));
-        if let Some(datagram) = socket.receive_datagram(&mut buffer) {
-            let (_, mut frames) = session.open_datagram(datagram).unwrap();
-            break codec::decode::<ServerMessage>(frames.next().unwrap()).unwrap();
-        }
-    };
+    let connector = ClusterDirectory::new(cluster.path()).load_connector(Identity::Client).unwrap();
+    let mut client = DatagramClient::open(&cluster, &connector);
+    let build_getattr = |client| build_request(client, Operation::Getattr { inode: InodeId::ROOT });
+    let truncated = codec::encode(&build_getattr(1));
+    (1..truncated.len()).for_each(|length| client.send_payload(&truncated[..length]));
+    let answer = client.call(&build_getattr(2));
     assert!(
         matches!(&answer, ServerMessage::Reply(reply) if reply.id.client == ClientId(2)),
         "{answer:?}"

@@ -3,6 +3,8 @@
 #[path = "cluster/backup.rs"]
 mod backup;
 mod common;
+#[path = "cluster/credentials.rs"]
+mod credentials;
 #[path = "cluster/damage.rs"]
 mod damage;
 #[path = "cluster/directories.rs"]

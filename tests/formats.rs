@@ -24,6 +24,7 @@ pin_encodings! {
     changelog_entry: ChangelogEntry,
     changelog_consumer: Consumer,
     quota_records: (quotas::Accounting, quotas::Account, quotas::Definition, quotas::Share),
+    client_node: ClientNode,
     proposal: PrepareRecord,
     decision: Decision,
     configuration: Configuration,

@@ -296,6 +296,10 @@ pub enum Mutant {
     QuotaIgnoresPrepares,
     /// A call fails with `EDQUOT` by a usage that was measured before it arrived.
     QuotaUsesOldRemainder,
+    /// A fence does not reject the sessions that the leader has in memory.
+    CachedSessionEscapesFence,
+    /// A session that the leader loads after a fence is not rejected.
+    NewSessionEscapesFence,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -389,6 +393,11 @@ impl Mutant {
         )
     }
 
+    /// Whether only a load with client nodes executes it.
+    pub fn needs_fences(self) -> bool {
+        matches!(self, Self::CachedSessionEscapesFence | Self::NewSessionEscapesFence)
+    }
+
     /// Whether only the jobs `consume` and `lock` execute it.
     pub fn needs_jobs(self) -> bool {
         matches!(
@@ -412,6 +421,7 @@ impl Mutant {
             Self::FailoverForgetsAllowances | Self::QuotaIgnoresPrepares => Promise::Namespace,
             Self::QuotaUsesOldRemainder => Promise::Linearizability,
             Self::EarlyFileLockReply => Promise::Durability,
+            Self::CachedSessionEscapesFence | Self::NewSessionEscapesFence => Promise::Barrier,
             Self::ChangelogOmitsPrepares
             | Self::CloseOmitsFreeRecord
             | Self::ChangelogHidesGap

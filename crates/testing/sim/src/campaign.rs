@@ -23,6 +23,8 @@ pub fn select_campaign(mutant: Mutant) -> Campaign {
         include_str!("../simulation-data-and-acls.toml")
     } else if mutant.needs_quotas() {
         include_str!("../simulation-quotas.toml")
+    } else if mutant.needs_fences() {
+        include_str!("../simulation-fences.toml")
     } else if mutant.needs_jobs() {
         include_str!("../simulation-changelog-and-locks.toml")
     } else {

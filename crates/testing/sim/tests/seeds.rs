@@ -87,6 +87,13 @@ fn quotas_hold_under_faults() {
 }
 
 #[test]
+fn fenced_nodes_get_nothing_under_faults() {
+    let campaign = read_campaign("simulation-fences", &[]);
+    let sweep = run_seeds(&campaign, 0..6, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+}
+
+#[test]
 fn shards_with_witnesses_survive_faults() {
     let campaign = read_campaign("simulation-witnesses", &[]);
     let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();

@@ -77,6 +77,8 @@ pub struct LoadConfig {
     /// The new names in striped directories that sort by their stripe.
     pub stripe_skew_percent: f64,
     pub watching_clients: u32,
+    /// The client nodes, numbered from 1, among which the clients are divided.
+    pub nodes: u32,
     /// How many created files, directories and symlinks, each, a load process keeps addressing.
     #[default(1 << 16)]
     pub max_tracked_entries: u32,
@@ -345,6 +347,12 @@ impl LoadConfig {
     pub fn validate(&self, phases: &[PhaseConfig], shard_count: u16) -> Result<(), ConfigError> {
         check_range("load.clients", self.clients, 1..=MAX_CLIENT_COUNT)?;
         check_range("load.watching_clients", self.watching_clients, 0..=self.clients)?;
+        // The clients of a shared cache must be of one node.
+        let max_node_count = match self.connections {
+            ConnectionMode::Shared => 0,
+            _ => self.clients.min(flushline_protocol::ClientNodeId::MAX_NUMBER),
+        };
+        check_range("load.nodes", self.nodes, 0..=max_node_count)?;
         let entry_counts = shard_count.into()..=MAX_TRACKED_ENTRIES;
         check_range("load.max_tracked_entries", self.max_tracked_entries, entry_counts)?;
         check_range(

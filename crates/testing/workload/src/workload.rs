@@ -10,8 +10,8 @@ use flushline_client_core::{
 };
 use flushline_dataset::Dataset;
 use flushline_protocol::{
-    Call, ClientId, Durability, FileKind, FileTime, Operation, RequestId, ShardId, Success,
-    Timestamp,
+    Call, ClientId, ClientNodeId, Durability, FileKind, FileTime, Operation, RequestId, ShardId,
+    Success, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
@@ -649,7 +649,7 @@ impl Workload {
             self.start_wall_time.0 + (now - self.start_time.unwrap_or(now)).as_nanos() as i64;
         let (share_count, offset_ms) = (u64::from(self.share.count), self.clock_offset_ms);
         move |client| {
-            let session_number = (client.0 - 1) / share_count;
+            let session_number = (client.strip_node().0 - 1) / share_count;
             let offset_ms = if session_number.is_multiple_of(2) { 0 } else { offset_ms };
             FileTime(time_ns.saturating_add(offset_ms.saturating_mul(1_000_000)))
         }
@@ -667,7 +667,10 @@ impl Workload {
 
     fn open_session(&mut self, index: usize, core: &mut RecordedCore<Context>) -> ClientId {
         self.session_count += 1;
-        let client = self.get_client_id(self.session_count);
+        let node_index =
+            self.share.to_unique_number(index as u64).checked_rem(self.config().nodes.into());
+        let node = node_index.and_then(|it| ClientNodeId::new(it as u32 + 1, Default::default()));
+        let client = self.get_client_id(self.session_count).with_node(node);
         core.open_session(client, self.get_private_group(index).unwrap_or_default());
         if index < self.share.divide_total(self.config().watching_clients) as usize {
             self.unsubscribed_watchers.push(client);

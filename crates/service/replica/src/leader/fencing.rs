@@ -5,6 +5,7 @@
 use std::ops::ControlFlow;
 
 use flushline_consensus::ProposalPriority;
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     ClientNode, ClientNodeId, ConnectionId, EntryLabel, MAX_PAGE_NODES, Name, NodeRequest, codec,
@@ -103,7 +104,9 @@ impl Leader {
     }
 
     fn end_sessions(&mut self, context: &mut ReplicaContext, id: ClientNodeId) {
-        self.state.sessions.mark_fenced(id);
+        if !Mutant::CachedSessionEscapesFence.is_active() {
+            self.state.sessions.mark_fenced(id);
+        }
         self.state.watches.remove_clients(|client| id.has_client(client));
         self.state.leases.recall_sessions(|client| id.has_client(client));
         self.scheduler.start_reclaiming();

@@ -5,6 +5,7 @@ mod announcements;
 mod changelog;
 mod contention;
 mod entry_sizes;
+mod fences;
 mod file_locks;
 mod fixture;
 mod full_disk;

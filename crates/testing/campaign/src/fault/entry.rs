@@ -184,7 +184,11 @@ impl FaultConfig {
         use Fault::*;
         matches!(
             self.kind,
-            ClientDeath {} | ClientEviction { .. } | AdminRequests {} | AddShards { .. }
+            ClientDeath {}
+                | ClientEviction { .. }
+                | NodeFence { .. }
+                | AdminRequests {}
+                | AddShards { .. }
         )
     }
 

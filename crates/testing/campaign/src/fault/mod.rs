@@ -136,6 +136,8 @@ pub enum Fault {
     #[command(skip)]
     ClientEviction { max_client_id: NonZeroU32 },
     #[command(skip)]
+    NodeFence { max_node: std::num::NonZeroU16 },
+    #[command(skip)]
     AdminRequests {},
     #[command(skip)]
     TransferLeadership {},
@@ -338,6 +340,7 @@ impl Fault {
             | Self::AbandonedHistory {}
             | Self::ClientDeath {}
             | Self::ClientEviction { .. }
+            | Self::NodeFence { .. }
             | Self::AdminRequests {}
             | Self::TransferLeadership {}
             | Self::RollingRestart {}

@@ -49,7 +49,7 @@ impl FaultConfig {
             Fault::ClientDeath {} => {
                 matches!(action, Action::Load(LoadRequest::KillClients { count: 1.., .. }))
             }
-            Fault::ClientEviction { .. } | Fault::AdminRequests {} => {
+            Fault::ClientEviction { .. } | Fault::NodeFence { .. } | Fault::AdminRequests {} => {
                 matches!(action, Action::CallAdmin { .. })
             }
             Fault::TransferLeadership {} => has_kind(ActionKind::TransferLeadership),

@@ -10,7 +10,8 @@ use std::time::Duration;
 use flushline_drive::DriveFault;
 use flushline_faults::CrashPoint;
 use flushline_protocol::{
-    AdminRequest, ClientId, EndpointSet, Lsn, NetworkRule, ReplicaId, ShardId, Timestamp,
+    AdminRequest, ClientId, ClientNodeId, EndpointSet, Lsn, NetworkRule, NodeRequest, ReplicaId,
+    ShardId, Timestamp,
 };
 use flushline_random::Random;
 use flushline_workload::LoadRequest;
@@ -96,6 +97,11 @@ impl Planner<'_> {
             Fault::ClientEviction { max_client_id } => {
                 let client = ClientId(self.random.sample_between(1, max_client_id.get().into()));
                 self.call_targets([AdminRequest::EvictClient(client)]);
+            }
+            Fault::NodeFence { max_node } => {
+                let number = self.random.sample_between(1, max_node.get().into()) as u32;
+                let node = ClientNodeId::new(number, Default::default());
+                self.call_targets(node.map(|node| AdminRequest::Nodes(NodeRequest::Fence(node))));
             }
             Fault::AdminRequests {} => self.call_targets([
                 AdminRequest::GetStatus { with_details: true },

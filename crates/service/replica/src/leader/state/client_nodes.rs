@@ -1,5 +1,6 @@
 //! The stored records of client nodes.
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{ClientId, ClientNode, ClientNodeId};
 
@@ -18,7 +19,9 @@ pub fn read_node(context: &mut ReplicaContext, id: ClientNodeId) -> TaskResult<O
 /// Reads nothing for a client of the shared token.
 pub fn read_fence(context: &mut ReplicaContext, client: ClientId) -> TaskResult<bool> {
     match client.node() {
-        Some(id) => Ok(read_node(context, id)?.is_some_and(|node| node.is_fenced)),
-        None => Ok(false),
+        Some(id) if !Mutant::NewSessionEscapesFence.is_active() => {
+            Ok(read_node(context, id)?.is_some_and(|node| node.is_fenced))
+        }
+        _ => Ok(false),
     }
 }
