@@ -15,6 +15,7 @@ use super::LeasePolicy;
 use super::opens::OpenKey;
 use super::recent_keys::RecentKeys;
 use super::records::Records;
+use super::repeat_monitor::RepeatMonitor;
 use super::shard::ShardLeases;
 
 /// A hit renews the leases of its shard once they have less time left.
@@ -52,6 +53,7 @@ pub(crate) struct LeaseCache {
     shards: BTreeMap<ShardId, Box<ShardLeases>>,
     /// The hashes of recent reads that missed, each with the number of its misses in about one lease duration.
     recent_reads: RecentKeys<u32, u32>,
+    repeats: RepeatMonitor,
     /// Until this time, reads also ask for the right to open what they find.
     open_demand_time: Timestamp,
     /// The sessions that are evicted or have a provisional mutation, for readers on other threads.
@@ -91,6 +93,7 @@ impl LeaseCache {
             needs_notification: false,
             shards: BTreeMap::new(),
             recent_reads: RecentKeys::default(),
+            repeats: RepeatMonitor::default(),
             open_demand_time: Timestamp::default(),
             excluded_sessions: FxHashSet::default(),
             tasks: VecDeque::new(),
@@ -119,6 +122,7 @@ impl LeaseCache {
             return None;
         }
         let result = leases.execute_call(now, id, call, &mut self.buffer)?;
+        self.repeats.count_hit();
         let position = leases.position;
         let needs_renewal =
             now + RENEWAL_MARGIN > leases.expiry_time && now >= leases.next_renewal_time;
@@ -176,16 +180,15 @@ impl LeaseCache {
         operation: &Operation,
     ) -> Option<LeaseAction> {
         let inode = find_read_inode(operation).filter(|_| !self.is_closed)?;
-        let records = self.get_records(inode);
-        let is_known = records.is_some_and(|records| records.has_inode(inode));
-        let is_listed = records.is_some_and(|records| records.has_listing(inode));
+        let is_listed = || self.get_records(inode).is_some_and(|it| it.has_listing(inode));
         let is_eager = self.policy == LeasePolicy::Always;
         let with_listing = match operation {
-            Operation::Lookup { .. } | Operation::Traverse { .. } if is_eager => !is_listed,
+            Operation::Lookup { .. } | Operation::Traverse { .. } if is_eager => !is_listed(),
             Operation::Readdir { .. } if is_eager => true,
-            Operation::Traverse { .. } => !is_listed && self.count_miss(now, inode).0,
+            Operation::Traverse { .. } => !is_listed() && self.count_miss(now, inode).0,
             Operation::TraverseParent { .. } | Operation::Readlink { .. } => false,
             _ if is_eager => false,
+            _ if self.repeats.is_paused(now) => return None,
             _ => {
                 let (is_repeated, miss_count) = self.count_miss(now, operation);
                 let is_attribute_read = matches!(
@@ -194,7 +197,10 @@ impl LeaseCache {
                 );
                 // A read that keeps missing gets no lease, and asking for one costs its leader more than the read.
                 let is_due = miss_count <= MAX_ASKING_MISSES || miss_count.is_power_of_two();
-                (is_due && (is_repeated || is_attribute_read && is_known)).then_some(false)?
+                let is_known = || self.get_records(inode).is_some_and(|it| it.has_inode(inode));
+                let is_repeat = is_repeated || is_attribute_read && is_known();
+                self.repeats.count_miss(now, is_repeat);
+                (is_due && is_repeat && self.repeats.are_repeats_frequent()).then_some(false)?
             }
         };
         Some(LeaseAction::Acquire { with_listing, with_existence: now < self.open_demand_time })
@@ -496,4 +502,17 @@ fn read_that_keeps_missing_rarely_asks_for_a_lease() {
     };
     assert_eq!(list_asking_misses(Timestamp(0)), [2, 3, 4, 8, 16, 32]);
     assert_eq!(list_asking_misses(Timestamp(0) + LEASE_DURATION), [1, 2, 3, 4, 8, 16, 32]);
+}
+
+#[test]
+fn rare_repeats_ask_for_no_lease() {
+    let build_read = |number| Operation::Getattr { inode: InodeId(InodeId::ROOT.0 + number) };
+    for (period, expected_count) in [(2, 500), (20, 0)] {
+        let mut cache = LeaseCache::new(HolderId::default(), LeasePolicy::OnRepeat);
+        // The last read of each period repeats the one before it.
+        let numbers = (1..=1000).map(|number| number - u64::from(number % period == 0));
+        let asks_for_lease =
+            |&number: &u64| cache.select_read_action(Timestamp(0), &build_read(number)).is_some();
+        assert_eq!(numbers.filter(asks_for_lease).count(), expected_count, "period {period}");
+    }
 }

@@ -12,6 +12,7 @@ mod cache;
 mod opens;
 mod recent_keys;
 mod records;
+mod repeat_monitor;
 mod shard;
 mod suspensions;
 
@@ -28,7 +29,7 @@ pub(crate) use self::cache::{LeaseCache, LeaseTask};
 pub enum LeasePolicy {
     /// None, so no result depends on a clock.
     Never,
-    /// The steps of a path, and any other read that repeats a recent one.
+    /// The steps of a path, and any other read that repeats a recent one, unless few reads do.
     OnRepeat,
     /// All. A mutation also asks to keep what it changes. This suits a mount, whose kernel repeats every read.
     Always,
