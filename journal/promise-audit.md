@@ -4,7 +4,7 @@ The harness's checker shares record types and assumptions with the servers, so o
 `tests/promise_audit` was written from the documents and the public client, without reading either. It uses no log
 position. Three shards of three replicas fail independently under 38 fault scripts. A second test, on four agents with
 TLS, damages disks until they are repaired and replaces members. The load goes through the library, `fs batch` and two
-mounts. Backups and imports run meanwhile. After it, every replica loses power and its cache, and new clients list the result.
+mounts. A third, on five agents, adds the [later features](#later-features). Backups and imports run meanwhile. After it, every replica loses power and its cache, and new clients list the result.
 
 ```text
 FLUSHLINE_AUDIT_SECONDS=180 FLUSHLINE_AUDIT_SEED=2 cargo test --all-features --test promise_audit -- --nocapture
@@ -42,15 +42,80 @@ A seed fixes the order and parameters of the first faults, not the scheduling.
 | An import resumes | A listing of 5,313 records is imported from standard input and from a file, killed up to three times, and exported after the final power loss. The exports equal the listing. |
 
 Not audited: `reachability` and the barrier of a single replica, which a client cannot observe; the three scale
-failures; open files; xattrs and times other than imported ones; permissions other than search; `..` in paths; attributes
+failures; xattrs and times other than imported ones; `..` in paths; attributes
 in backups; the import of a local tree; eviction, session release and pauses beyond the timeouts; a fault
 during a replacement; damage on several replicas at once; `ENOSPC`; restored shards, upgrades and secret rotation; 1 or 5
 replicas; relays of large clusters; real files; the documented timings. The stores stay small, so compaction is hardly
 exercised.
 
+## Later features
+
+Listed from the pages of `docs/spec`. "Audit" is `tests/promise_audit`; "checker" is the harness's, in campaigns and the simulator. The third test
+runs all earlier workloads and these together, on three shards with two witnesses each, under nine fault scripts.
+
+| Feature | Promise | Check |
+|---|---|---|
+| Witnesses | After a power loss of the site, two replicas serve while the third stays down. So do three without their witnesses. | Audit: new clients complete two transactions in that state. |
+| | Nothing saved is lost, even if one disk is an old copy. | Audit: only the absent replica and the witnesses know the last entries, and the shard must answer nothing. |
+| | A commit needs a third voter. | Audit: no mutation or lock is confirmed while a replica and both witnesses are off. |
+| | An election needs one too, and a witness answers only after its write. | Checker: `wrong-election`, `unflushed-claim` |
+| | The agents place and replace witnesses. | Audit: only their placement. `tests/cluster` has the rest. |
+| Leases | A cached result reflects every mutation that has returned, and nothing unsaved, through failovers, partitions and pauses. | Audit: `leases.rs` on two mounts; half of the library's sessions in all other workloads |
+| | A holder answers for at most 2 s beside a frozen leader. | Audit: `barrier`, and a freeze beside both mounts |
+| | A file that was opened under a lease survives its unlink. | Audit: `leases.rs`, `data.rs` |
+| | Only a possible opener causes a pin, which ends. | Audit: [`pins.rs`](#pins) |
+| | The waits of a writer; the clock assumption | Not audited |
+| Changelog | Saved, complete, exactly once with an acknowledged cursor | Audit: a consumer reopens at random limits, and drops a fifth of its batches. Its copy must equal the final namespace, and each name's records the saved mutations of its writer. |
+| | Ordered: each prefix is a valid tree. | Audit: each record must apply to that copy. A gap is a violation. |
+| | `free` follows the last link and handle, once. | Audit: the same, and each inode that gives `ENOENT` must have one. |
+| | Bounded, with a gap | Checker: `wrong-changelog` |
+| File data | Sizes and block counts only grow, and a late report never undoes a truncation. | Audit: three processes take turns, and each result must equal a model's. |
+| | Close-to-open consistency; an unlinked file keeps its contents until its last descriptor. | Audit: two mounts take turns to write, truncate and unlink, and compare all bytes. |
+| | The objects of freed files are deleted. | Audit: after the load |
+| | Concurrent writers, appends, mappings, `fsync` | Not audited; `tests/mount` has them. |
+| File locks | Exclusion, across failovers | Audit: four sessions for each shard. No two conflicting locks are held together, and a conflicting one explains each `EAGAIN`. On two mounts, `flock` and `fcntl` exclude each other's holder. |
+| | A lock or an unlock returns once it is saved. | Audit: none starts and ends within an outage. |
+| | A release follows the session's provisional mutations. | Audit: each holder must see all provisional increments of a counter on another shard. |
+| | A lock revalidates the data, and a release flushes it. | Audit: the mounts write through descriptors that stay open. |
+| | A lock ends with its handle. | Audit: by a close and by a fence. Not by 60 s of silence. |
+| ACLs | Access, the effect of a chmod, inheritance in place of the umask, copies on stripes | Audit: unprivileged callers of other processes, with and without leases, against a model, in an ordinary and a striped directory |
+| | The format, the limits, imports | Checker: `wrong-result` |
+| Fair shares | A job's limit survives restarts. | Audit: the job is slowed to its limit after the final power loss. A slow machine passes that too. |
+| | Equal shares; no starvation; credits | Simulator: `broken-limit`. The audit has no check, because each would depend on the machine's speed. |
+| Default stripes | Other processes follow within 1 s, new directories pass it on, and it is capped by the shard count. | Audit: a mkdir is unstriped only if it took 1 s. |
+| Credentials | After `cluster fence` returns, no call of the node succeeds, and none of its mutations takes effect. | Audit: running and new clients of the node, on each shard, also after all faults. The directories must stay as they were at the return. |
+| | Nothing is served after the fence's entry; only an operator fences; handles are freed. | Checker: `fenced-node-served`, `unjustified-eviction`, `not-idle` |
+| | Root squash and read-only access | Audit: as the library applies them. `tests/cluster` has the server's refusals. |
+| | Added shards, rotations and restores | Not audited |
+| Quotas | Bound, without an excess for sync calls | Audit: six sessions at both limits of one user. Checker: `quota-exceeded`, with the excess |
+| | A refusal needs a limit that the call would exceed. | Audit: for bytes. Checker: `wrong-result`, for both |
+| | A replay is never refused; an allowance is saved before it is sent. | Checker: `unjustified-loss`, `early-transaction-message` |
+| | Usage; projects and `EXDEV` | Audit: the final bytes. Checker: every get_quota_usage, and the model |
+
+The checker's rules for fences and quotas were written from their pages, without the service's code. A limit spans shards, whose logs have no
+common order, so each shard keeps a ledger and the last step adds them up. A raise counts toward the bound once it is saved, and a reduction
+from its earliest moment; for a refusal it is the reverse. We rejected a ledger in every run, because it would add three records to each of a
+nightly's creates. It starts with the first set_quota, by a count of the model's inodes.
+
+### Pins
+
+The audit began to find removed inodes, which was first blamed on a recent read by a client with leases. But no client opens those inodes.
+This experiment unlinks a file on one shard, beside a holder that is idle or stopped with `SIGSTOP`, and watches the inode count of `statfs`:
+
+| The holder has | Without a failover | After a failover |
+|---|---|---|
+| Read the file, idle or stopped | Freed at once | Freed at once |
+| Opened another file with the next inode number, idle | Freed at once | Freed at once |
+| The same, stopped | Freed at once | **Pinned,** for 58 s |
+
+A new leader knows only markers for 256 inode numbers, and waits for every recorded holder. With the old leader back, the pin lasted 89 s, twice: a
+second election restarted the 60 s. The page on leases said neither, and now does. A fault follows every few seconds in the audit, so no time
+limit on a single call could be both sound and effective. `pins.rs` instead demands a failover before a pin, and the end of each pin after the
+load. That wait took 58 s in one run, so only runs of 60 s have it.
+
 ## Can the checks fail?
 
-Every run damages its own record in 38 ways, and the responsible check must reject each. That proves little about the
+Every run damages its own record in 48 ways, and the responsible check must reject each. That proves little about the
 workload, so 12 mutants also ran against the first 20 scripts, for the default duration on seed 1, through a temporary edit of the `server` command.
 
 | Mutant | First failed check |

@@ -232,7 +232,7 @@ These changes came with the first full run of the tests with leases.
 | In `file_that_a_paused_mount_has_open_survives_its_unlink`, a child process holds the descriptor. | The test hung: each command that it started closed an inherited copy, and a close now waits for the mount, because it releases locks. The assertions are the same. A second reader found it as strict. |
 | VERDICT-18's script sets `load.leases = "never"`. | That keeps its workload as it was, and the mutant is then detected in 16 of 16 seeds. With leases, four of them pass. In the one that was examined, operations time out at the overload's end, and the mutant refuses all later ones, so the documented excuse of a failure never ends. A second reader accepted this from the diff: the seed, the limits and the verdict are unchanged. With leases, the rule keeps that blind spot, and no test tracks it. |
 | `run_during_stalled_rename` waits for the rename's request instead of a new LSN. | The first lease of the rename's path walk also writes an entry, so the `mkdir` could start before the rename and meet the open WRONG-34. Beside 40 busy processes, `mkdir_finds_a_moved_directory_during_a_rename` failed 5 of 200 runs before and 0 of 400 after. The assertions are the same. A second reader found it as strict (read). |
-| The promise audit accepts a truncation of a file without a name, `EISDIR` or `EPERM` for a removed directory, and a `getattr` that shows no link, where it demanded `ENOENT`. | **The promise has changed,** and the check is weaker: a lease's pin keeps an unlinked file for up to a minute. One run failed with such a truncation, a few milliseconds after the unlink of a file that a client with leases had just read, and three of eight runs on busy cores with such an `EISDIR`. The record does not show pins, so that cause is inferred. The checker of campaigns sees them, and stays exact. |
+| The promise audit accepts a call that finds a pinned inode, where it demanded `ENOENT`. | **The promise has changed:** a lease's pin keeps a removed inode. The first version of this change accepted any id, kind and time, and blamed a recent read of the file. Both were wrong. [The trigger is a failover](promise-audit.md#pins). The audit's owner replaced it: the model remembers each removed inode with its kind and size, and rejects a pin without a failover, an inode that returns after it was freed, and in a run of 60 s a pin that does not end. Seven new negative controls show that. A writer now truncates a file that it has unlinked with sync durability, because the replay of that call could be lost with the pin. |
 | LOSS-8's script fills the log with `setxattr` instead of `chmod`. | It missed its trigger in every run: a `chmod` no longer logs the file's 15,000 bytes of attributes, so the replica needed no snapshot. The log has its old size again. A second reader accepted this from the diff: the number of calls and the verdict are unchanged, and the script still requires the snapshot. |
 
 ## The admission queue

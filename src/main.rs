@@ -27,6 +27,13 @@ struct Arguments {
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
     allocator::enable_thread_cache();
+    // The promise audit starts its processes through the operator's commands, which have no `--mutant`.
+    #[cfg(feature = "mutants")]
+    if let Ok(name) = std::env::var("FLUSHLINE_MUTANT") {
+        let mutant: flushline_faults::Mutant =
+            name.parse().expect("FLUSHLINE_MUTANT names a mutant");
+        mutant.activate_in_process().expect("this build has mutants");
+    }
     // The logs of simulated servers would drown the results.
     let default_filter = if matches!(
         command,

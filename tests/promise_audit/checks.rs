@@ -7,7 +7,8 @@ use flushline_client::{Errno, Error, Failure, InodeId, ShardId, WatchEvent};
 use serde_json::Value;
 
 use crate::leases::LEASE_DURATION;
-use crate::model::Model;
+use crate::model::{Inode, Model};
+use crate::pins::RemovedInodes;
 use crate::record::{
     Call, EntryKey, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
     find_stripe, parse_name,
@@ -16,8 +17,9 @@ use anyhow::{Context, Result, bail, ensure};
 
 pub type Check = fn(&Record) -> Result<()>;
 
-pub const CHECKS: [(&str, Check); 16] = [
+pub const CHECKS: [(&str, Check); 17] = [
     ("linearizability, atomicity", check_linearizability),
+    ("pins", crate::pins::check_pins),
     ("durability, exactly_once", check_durability),
     ("dependency", check_dependencies),
     ("fsync", crate::fsync::check_fsync_outcomes),
@@ -43,6 +45,7 @@ pub const ORDERED_WORKLOADS: &[Workload] =
 pub struct StateSequence<'a> {
     pub states: Vec<Model>,
     pub changes: Vec<&'a Call>,
+    pub removed: RemovedInodes<'a>,
     reads: Vec<&'a Call>,
 }
 
@@ -57,27 +60,12 @@ fn is_read(request: Request) -> bool {
     matches!(request, Request::Lookup(_) | Request::List(_) | Request::Getattr(_))
 }
 
-/// An inode without a name remains while a lease's pin keeps it (`docs/spec/leases.md`). A call on its id then finds it,
-/// but shows no link and adds none.
-fn is_expected_result(call: &Call, expected: &Result<Reply, Errno>) -> bool {
-    let shows_pinned_inode = match (call.request, &call.result) {
-        (Request::SetSize(id, _), Ok(reply)) => *reply == Reply::Inode(id),
-        (Request::Getattr(_), Ok(Reply::Counts { link_count, .. })) => *link_count == 0,
-        (Request::SetSize(..), Err(Error::Errno(Errno::EISDIR))) => true,
-        (Request::Link(..), Err(Error::Errno(Errno::EPERM))) => true,
-        _ => false,
-    };
-    call.has_result(expected) || shows_pinned_inode && *expected == Err(Errno::ENOENT)
-}
-
-fn apply_call(state: &mut Model, call: &Call) -> Result<()> {
-    let expected = if is_read(call.request) {
+fn execute_call(state: &mut Model, call: &Call) -> Result<Reply, Errno> {
+    if is_read(call.request) {
         state.execute_read(call.request)
     } else {
         state.execute_mutation(call.request, call.get_saved_inode().unwrap_or(InodeId::ROOT))
-    };
-    ensure!(is_expected_result(call, &expected), "expected {expected:?} from {call:?}");
-    Ok(())
+    }
 }
 
 /// `history` has one of the [`ORDERED_WORKLOADS`].
@@ -91,15 +79,30 @@ pub fn derive_states(history: &History) -> Result<StateSequence<'_>> {
         _ => 0,
     });
     let (mut states, mut changes) = (vec![Model::new(history.directories)], Vec::new());
+    let mut removed = RemovedInodes::default();
     for call in mutations {
-        let mut state = states[changes.len()].clone();
-        apply_call(&mut state, call)?;
-        if state != states[changes.len()] {
+        let previous = &states[changes.len()];
+        let mut state = previous.clone();
+        let expected = execute_call(&mut state, call);
+        let pinned = removed.find_pinned_inode(call, changes.len());
+        let pinned = pinned.filter(|_| expected == Err(Errno::ENOENT));
+        ensure!(
+            call.has_result(&expected) || pinned.is_some(),
+            "expected {expected:?} from {call:?}"
+        );
+        let unnamed = match (call.request, pinned) {
+            (Request::SetSize(_, size), Some(file)) if call.result.is_ok() => {
+                Some(Inode { size, ..file })
+            }
+            _ => previous.find_removed_inode(&state),
+        };
+        if unnamed.is_some() || state != *previous {
+            unnamed.into_iter().for_each(|inode| removed.add_version(call, states.len(), inode));
             states.push(state);
             changes.push(call);
         }
     }
-    Ok(StateSequence { states, changes, reads })
+    Ok(StateSequence { states, changes, removed, reads })
 }
 
 pub fn check_linearizability(record: &Record) -> Result<()> {
@@ -112,7 +115,8 @@ pub fn check_pipelines(record: &Record) -> Result<()> {
     for history in select_histories(record, &[Workload::SyncPipeline, Workload::AsyncPipeline]) {
         let mut state = Model::new(history.directories);
         for call in history.calls.iter().filter(|call| call.request != Request::Fsync) {
-            apply_call(&mut state, call)?;
+            let expected = execute_call(&mut state, call);
+            ensure!(call.has_result(&expected), "expected {expected:?} from {call:?}");
         }
     }
     Ok(())
@@ -120,7 +124,7 @@ pub fn check_pipelines(record: &Record) -> Result<()> {
 
 /// Each read takes the earliest state that gives its result and follows every completed call, which
 /// constrains later reads the least.
-fn check_reads(StateSequence { states, changes, reads }: &StateSequence) -> Result<()> {
+fn check_reads(StateSequence { states, changes, removed, reads }: &StateSequence) -> Result<()> {
     let mut completions: BinaryHeap<_> =
         changes.iter().zip(1..).map(|(call, index)| Reverse((call.confirmation, index))).collect();
     let mut min_index = 0;
@@ -137,7 +141,10 @@ fn check_reads(StateSequence { states, changes, reads }: &StateSequence) -> Resu
         };
         let index = (min_index..states.len())
             .take_while(|&index| index == 0 || changes[index - 1].start <= read.end)
-            .find(|&index| is_expected_result(read, &states[index].execute_read(request)));
+            .find(|&index| {
+                read.has_result(&states[index].execute_read(request))
+                    || removed.find_pinned_inode(read, index).is_some()
+            });
         let Some(index) = index else {
             let nearby_changes =
                 &changes[min_index.saturating_sub(2)..changes.len().min(min_index + 2)];

@@ -11,14 +11,42 @@ use crate::fsync::check_fsync_outcomes;
 use crate::imports::check_exports;
 use crate::interfaces::Mount;
 use crate::leases::LEASE_DURATION;
+use crate::pins::check_pins;
 use crate::record::{
     Call, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
 };
 use crate::walks::{Resolution, SYMLINK_NAME, Tree, check_resolutions};
 
+const PINNED_ID: InodeId = InodeId(2);
+const EMPTY_PINNED_FILE: Reply = Reply::Counts { link_count: 0, size: 0 };
+
 type Damage = fn(&mut Record);
 
-const CONTROLS: [(&str, Check, Damage); 41] = [
+const CONTROLS: [(&str, Check, Damage); 48] = [
+    ("truncation of a removed directory", checks::check_linearizability, |record| {
+        replace_with_pin(record, true, Request::SetSize(PINNED_ID, 1), Ok(Reply::Inode(PINNED_ID)));
+    }),
+    ("removed file that is a directory", checks::check_linearizability, |record| {
+        replace_with_pin(record, false, Request::SetSize(PINNED_ID, 1), Err(Errno::EISDIR));
+    }),
+    ("pinned file of another size", checks::check_linearizability, |record| {
+        let reply = Reply::Counts { link_count: 0, size: 1 };
+        replace_with_pin(record, false, Request::Getattr(PINNED_ID), Ok(reply));
+    }),
+    ("pin of an inode that never existed", checks::check_linearizability, |record| {
+        replace_with_pin(record, false, Request::Getattr(InodeId(u64::MAX)), Ok(EMPTY_PINNED_FILE));
+    }),
+    ("pin without a failover", check_pins, |record| {
+        let end = replace_with_valid_pin(record).end;
+        record.first_term_times.insert(PINNED_ID.shard(), end);
+    }),
+    ("pin of a freed inode", check_pins, |record| {
+        let call = replace_with_valid_pin(record);
+        let end = call.start - Duration::from_nanos(1);
+        let earlier_call = Call { result: Err(Errno::ENOENT.into()), start: end, end, ..call };
+        record.histories[0].calls.insert(2, earlier_call);
+    }),
+    ("leaked pin", check_pins, |record| record.leaked_pins.push(PINNED_ID)),
     ("stale read", checks::check_linearizability, |record| {
         let calls = &mut get_history(record, Workload::RenameRace).calls;
         let is_nonempty = |call: &&Call| matches!(&call.result, Ok(Reply::Entries(entries)) if !entries.is_empty());
@@ -209,6 +237,37 @@ fn get_history(record: &mut Record, workload: Workload) -> &mut History {
 fn get_striped_history(record: &mut Record, workload: Workload) -> &mut History {
     record.histories.retain(|history| history.directories[0].is_striped());
     get_history(record, workload)
+}
+
+/// Leaves three calls: the creation of [`PINNED_ID`], its removal, and `request`.
+fn replace_with_pin(
+    record: &mut Record,
+    is_directory: bool,
+    request: Request,
+    result: Result<Reply, Errno>,
+) {
+    let create = find_create(record, Workload::SyncWriter).clone();
+    record.histories.truncate(1);
+    record.first_term_times.clear();
+    let key = (record.histories[0].directories[0], 0);
+    let requests = if is_directory {
+        [Request::Mkdir(key, PINNED_ID.shard()), Request::Rmdir(key), request]
+    } else {
+        [Request::Create(key), Request::Unlink(key), request]
+    };
+    let results = [Ok(Reply::Inode(PINNED_ID)), Ok(Reply::Done), result.map_err(Error::from)];
+    let calls = requests.into_iter().zip(results).zip(0..).map(|((request, result), index)| {
+        let end = create.end + Duration::from_secs(index);
+        Call { request, result, start: end, end, confirmation: end, ..create }
+    });
+    record.histories[0].calls = calls.collect();
+}
+
+/// Returns the call that finds the pinned file.
+fn replace_with_valid_pin(record: &mut Record) -> Call {
+    replace_with_pin(record, false, Request::Getattr(PINNED_ID), Ok(EMPTY_PINNED_FILE));
+    checks::check_linearizability(record).and(check_pins(record)).expect("the pin must be valid");
+    record.histories[0].calls[2].clone()
 }
 
 /// Simulates a stale cache: a change completes before a resolution, which keeps its result.

@@ -9,6 +9,9 @@ use serde_json::Value;
 use crate::common::{TestCluster, wait_until};
 use crate::record::{FaultLog, Outage, OutageKind, SHARD_COUNT, get_command_result};
 
+/// As `docs/spec/machines.md` states them.
+const WITNESS_INDEXES: [u8; 2] = [255, 254];
+
 /// A step is `ACTION TARGET` or a delay. `leader`, `second` and `third` name the replicas as of the
 /// script's start. Each delay other than `sleep` is recorded as an [`Outage`]. Two more steps wait
 /// for the shard: `serves` until it saves mutations, and `excluded` until it has excluded `third`.
@@ -93,6 +96,14 @@ pub fn wait_until_caught_up(cluster: &TestCluster, shard: usize) -> Vec<u64> {
     indexes
 }
 
+/// Returns the present time, and the highest term that a replica of `shard` has reported since.
+pub fn sample_term(cluster: &TestCluster, shard: usize) -> (Instant, u64) {
+    let (time, replicas) = (Instant::now(), list_replicas(cluster, shard));
+    // A replica that does not answer may lead any term.
+    let terms = replicas.iter().map(|replica| replica["term"].as_u64().unwrap_or(u64::MAX));
+    (time, terms.max().unwrap())
+}
+
 /// Creates the directories in which the step `serves` makes its changes.
 pub fn create_probe_directories(cluster: &TestCluster) {
     for shard in 0..SHARD_COUNT {
@@ -126,6 +137,10 @@ pub fn run_script(
     random: &mut Random,
 ) -> FaultLog {
     let indexes = wait_until_caught_up(cluster, shard);
+    if script.contains("witnesses") {
+        wait_until("both witnesses vote", || cluster.count_working_witnesses(shard) == 2);
+    }
+    let initial_term = sample_term(cluster, shard);
     let (mut outages, mut probe_results) = (Vec::<Outage>::new(), Vec::new());
     for step in script.split("; ") {
         if step == "excluded" {
@@ -139,12 +154,17 @@ pub fn run_script(
         }
         if let Some((action, target)) = step.rsplit_once(' ') {
             let offset = ["leader", "second", "third"].iter().position(|name| *name == target);
-            let replica = offset.map_or(target.into(), |offset| indexes[offset].to_string());
-            let mut arguments = format!("fault {action} --shard {shard} --replica {replica}");
-            if action.starts_with("power-off") {
-                arguments += &format!(" --seed {}", random.sample_below(1 << 32));
+            let replicas = match target {
+                "witnesses" => WITNESS_INDEXES.map(|index| index.to_string()).into(),
+                _ => vec![offset.map_or(target.into(), |offset| indexes[offset].to_string())],
+            };
+            for replica in replicas {
+                let mut arguments = format!("fault {action} --shard {shard} --replica {replica}");
+                if action.starts_with("power-off") {
+                    arguments += &format!(" --seed {}", random.sample_below(1 << 32));
+                }
+                cluster.run(&arguments);
             }
-            cluster.run(&arguments);
             continue;
         }
         let start = Instant::now();
@@ -162,5 +182,5 @@ pub fn run_script(
         outages.push(Outage { kind, shard: ShardId(shard as u16), start, end });
     }
     cluster.wait_until_healthy(shard);
-    FaultLog { outages, probe_results }
+    FaultLog { shard: ShardId(shard as u16), initial_term, outages, probe_results }
 }

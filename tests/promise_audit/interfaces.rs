@@ -30,11 +30,16 @@ impl Mount {
     }
 
     pub fn start(cluster: &TestCluster) -> Self {
+        Self::start_with_options(cluster, "")
+    }
+
+    pub fn start_with_options(cluster: &TestCluster, options: &str) -> Self {
         let mountpoint = TempDir::new().unwrap();
         let get_device = || mountpoint.path().metadata().unwrap().dev();
         let host_device = get_device();
-        let process =
-            BackgroundProcess::spawn(cluster.build_command("mount").arg(mountpoint.path()));
+        let process = BackgroundProcess::spawn(
+            cluster.build_command(&format!("mount {options}")).arg(mountpoint.path()),
+        );
         wait_until("the mount serves", || get_device() != host_device);
         Self { process, mountpoint }
     }

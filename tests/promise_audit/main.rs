@@ -2,14 +2,21 @@
 //!
 //! It uses only the public client, `fs batch`, two mounts and the operator's commands, and shares no
 //! code with the harness or its checker. `FLUSHLINE_AUDIT_SECONDS` sets the minimum duration, and
-//! `FLUSHLINE_AUDIT_SEED` the random choices. Every fault occurs at least once.
+//! `FLUSHLINE_AUDIT_SEED` the random choices. Every fault occurs at least once. With the feature `mutants`,
+//! `FLUSHLINE_MUTANT` activates a seeded bug in all processes.
 
+mod acls;
 mod backups;
+mod changelog;
 mod checks;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
+mod data;
 mod faults;
+mod features;
+mod fences;
+mod file_locks;
 mod fsync;
 mod imports;
 mod interfaces;
@@ -17,6 +24,8 @@ mod leases;
 mod maintenance;
 mod model;
 mod paths;
+mod pins;
+mod quotas;
 mod record;
 mod walks;
 mod workloads;
@@ -225,7 +234,11 @@ fn record_run(
     inject_faults: impl FnOnce(&Environment, Duration, &mut Random) -> Vec<FaultLog>,
 ) -> Record {
     let duration = Duration::from_secs(read_variable("FLUSHLINE_AUDIT_SECONDS", 15));
+    if let Ok(name) = std::env::var("FLUSHLINE_MUTANT") {
+        name.parse::<flushline_faults::Mutant>().unwrap().activate_in_process().unwrap();
+    }
     let mut random = Random::new(read_variable("FLUSHLINE_AUDIT_SEED", 1));
+    let first_terms = [0, 1, 2].map(|shard| faults::sample_term(cluster, shard).1);
     faults::create_probe_directories(cluster);
     let mounts = if Mount::is_supported() {
         vec![Mount::start(cluster), Mount::start(cluster)]
@@ -285,11 +298,34 @@ fn record_run(
     }
     let fsck_result = get_command_result(cluster, "fsck");
     let outages = logs.iter().flat_map(|log| log.outages.clone()).collect();
+    let is_first_term = |log: &&FaultLog| {
+        let first_term = first_terms.get(usize::from(log.shard.0));
+        first_term.is_some_and(|&term| term == log.initial_term.1 && term != u64::MAX)
+    };
+    let first_term_logs = logs.iter().filter(is_first_term);
+    let first_term_times = first_term_logs.map(|log| (log.shard, log.initial_term.0)).collect();
     let probe_results = logs.into_iter().flat_map(|log| log.probe_results).collect();
     let imports = imports::export_destinations(cluster, listing);
     let restore_backup = |backup| runtime.block_on(backups::restore_backup(backup, &histories));
     let restores = backups.into_iter().map(restore_backup).collect();
-    Record { histories, paths, restores, imports, outages, probe_results, idle_status, fsck_result }
+    let mut record = Record {
+        histories,
+        paths,
+        restores,
+        imports,
+        outages,
+        first_term_times,
+        leaked_pins: Vec::new(),
+        probe_results,
+        idle_status,
+        fsck_result,
+    };
+    // A short run does not wait for its pins.
+    if duration.as_secs() + 1 >= pins::MAX_PIN_DURATION.as_secs() {
+        record.leaked_pins =
+            runtime.block_on(pins::find_leaked_pins(environment.client_without_leases, &record));
+    }
+    record
 }
 
 /// Prints what the run exercised, and fails if a check had nothing to examine.
@@ -350,20 +386,28 @@ fn assert_coverage(record: &Record) {
         let (interface, count) = (resolutions[0].interface, resolutions.len());
         println!("path resolutions, {interface}: {count}, with {error_count} errors");
     }
+    println!("calls that found a pin: {}", pins::list_pinned_calls(record).unwrap().len());
     println!("calls on mounts: {}", count_calls(&|call| call.interface == Interface::Mount));
 }
 
-fn assert_promises_hold(cluster: &TestCluster, record: &Record) {
-    let violations: Vec<_> = checks::CHECKS
+fn list_violations(record: &Record) -> Vec<String> {
+    checks::CHECKS
         .iter()
         .filter_map(|(promise, check)| Some(format!("{promise}: {}", check(record).err()?)))
-        .collect();
+        .collect()
+}
+
+fn assert_no_violations(cluster: &TestCluster, record: &Record, violations: &[String]) {
     if !violations.is_empty() {
         // The directory of a failed test is kept.
         let text = format!("{record:?}").replace("}, ", "},\n");
         std::fs::write(cluster.path().join("record.txt"), text).unwrap();
     }
     assert!(violations.is_empty(), "violations:\n{}", violations.join("\n"));
+}
+
+fn assert_promises_hold(cluster: &TestCluster, record: &Record) {
+    assert_no_violations(cluster, record, &list_violations(record));
     assert_coverage(record);
     damage::assert_damage_is_detected(record);
 }

@@ -7,11 +7,11 @@ use flushline_client::{Errno, InodeId};
 use crate::record::{Directories, EntryKey, Reply, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Inode {
-    id: InodeId,
+pub struct Inode {
+    pub id: InodeId,
     /// A subdirectory is always empty.
-    is_directory: bool,
-    size: u64,
+    pub is_directory: bool,
+    pub size: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -97,6 +97,11 @@ impl Model {
             _ => panic!("{request:?} is not a mutation"),
         };
         Ok(Reply::Inode(id))
+    }
+
+    /// Returns the inode that has a name here, and none in `next`.
+    pub fn find_removed_inode(&self, next: &Self) -> Option<Inode> {
+        self.entries.values().find(|inode| next.get_inode(inode.id).is_err()).copied()
     }
 
     fn get_entry(&self, key: EntryKey) -> Result<Inode, Errno> {

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use flushline_client::{
-    AttributeChanges, Attributes, Client, Errno, Error, InodeId, Mutation, Name, ShardId,
-    WatchEvent,
+    AttributeChanges, Attributes, Client, Durability, Errno, Error, InodeId, Mutation, Name,
+    ShardId, WatchEvent,
 };
 
 use crate::backups::Restore;
@@ -133,6 +133,9 @@ pub struct Outage {
 
 /// What one fault script observed.
 pub struct FaultLog {
+    pub shard: ShardId,
+    /// A time before the fault, and a term that the shard had not passed by then.
+    pub initial_term: (Instant, u64),
     pub outages: Vec<Outage>,
     pub probe_results: Vec<Result<(), String>>,
 }
@@ -144,6 +147,9 @@ pub struct Record {
     pub restores: Vec<Restore>,
     pub imports: Imports,
     pub outages: Vec<Outage>,
+    /// The latest time at which each initial shard is known to have had no failover.
+    pub first_term_times: BTreeMap<ShardId, Instant>,
+    pub leaked_pins: Vec<InodeId>,
     /// The results of mutations during faults that must leave their shard available.
     pub probe_results: Vec<Result<(), String>>,
     /// `cluster status --json` after the load, before the final power loss.
@@ -171,6 +177,13 @@ pub struct Recorder {
 impl Recorder {
     pub fn new(client: Client, calls: Arc<Mutex<Vec<Call>>>) -> Self {
         Self { client, has_leases: true, path_client: None, calls, provisional_calls: Vec::new() }
+    }
+
+    /// Like [`Self::execute_request`], but the library's reply is never provisional.
+    pub async fn execute_sync_request(&mut self, request: Request) -> Call {
+        let (start, client) = (Instant::now(), self.client.with_durability(Durability::Sync));
+        let result = send_request(&client, request).await;
+        self.record_call(Interface::Library, request, start, result)
     }
 
     pub async fn execute_request(&mut self, request: Request) -> Call {

@@ -156,7 +156,7 @@ pub async fn run_workload(workload: Workload, context: Arc<Context>) -> History 
 async fn run_writer(context: Arc<Context>, durability: Durability) {
     let mut session = context.open_session(durability);
     let first_call = session.execute_request(Request::Create(context.sample_key())).await;
-    let mut inode = first_call.get_saved_inode().unwrap();
+    let (mut inode, mut is_removed) = (first_call.get_saved_inode().unwrap(), false);
     for size in (1..).take_while(|_| context.is_running()) {
         let key = context.sample_key();
         let request = match context.sample_below(16) {
@@ -178,7 +178,19 @@ async fn run_writer(context: Arc<Context>, durability: Durability) {
         {
             continue;
         }
-        inode = session.execute_request(request).await.get_saved_inode().unwrap_or(inode);
+        // A provisional change of a pinned inode may be lost with its pin.
+        let call = if is_removed && matches!(request, Request::SetSize(..)) {
+            session.execute_sync_request(request).await
+        } else {
+            session.execute_request(request).await
+        };
+        if let Some(id) = call.get_saved_inode() {
+            inode = id;
+            is_removed = match request {
+                Request::SetSize(..) => is_removed,
+                _ => matches!(request, Request::Unlink(_)),
+            };
+        }
         context.sleep_below(2).await;
     }
     session.execute_request(Request::Fsync).await;
