@@ -96,6 +96,8 @@ pub enum LimitName {
     LeasedObjects,
     /// The bytes that the changelog of a shard retains.
     ChangelogBytes,
+    /// The size of a tree, in tables, from which on a snapshot copies them.
+    CopiedTables,
 }
 
 thread_local! {

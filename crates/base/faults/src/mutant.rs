@@ -300,6 +300,8 @@ pub enum Mutant {
     CachedSessionEscapesFence,
     /// A session that the leader loads after a fence is not rejected.
     NewSessionEscapesFence,
+    /// A snapshot that copies tables omits the tombstones of the memtables.
+    TableCopyOmitsTombstones,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -452,6 +454,7 @@ impl Mutant {
             | Self::JointQuorumIgnored
             | Self::ConfigurationBeforeCommit
             | Self::MergeDropsUnreadBlocks
+            | Self::TableCopyOmitsTombstones
             | Self::UnsavedVersionOutlivesTerm
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer

@@ -23,6 +23,8 @@ const TIMEOUT_DECAY_DIVISOR: u32 = 8;
 /// An overtaken chunk is repeated after half a round trip, within these bounds.
 const MIN_REORDER_TIME: Duration = Duration::from_millis(5);
 const MAX_REORDER_TIME: Duration = Duration::from_millis(100);
+/// A longer delay of the sender was a pause, which says nothing about the present round trips.
+const MAX_OWN_DELAY: Duration = Duration::from_millis(30);
 
 struct SentChunk {
     chunk: SnapshotChunk,
@@ -93,8 +95,14 @@ impl ChunkWindow {
         sent.chunk.clone()
     }
 
-    /// Returns whether a chunk has newly arrived or been consumed.
-    pub fn handle_progress(&mut self, now: Timestamp, progress: &SnapshotProgress) -> bool {
+    /// Returns whether a chunk has newly arrived or been consumed. `own_delay` is the time for which this process
+    /// may have been busy with other work, after it sent a chunk and again before it read the response.
+    pub fn handle_progress(
+        &mut self,
+        now: Timestamp,
+        progress: &SnapshotProgress,
+        own_delay: Duration,
+    ) -> bool {
         let latest = self.chunks.iter().find(|sent| {
             sent.chunk.transmission_number == progress.transmission_number && !sent.is_received
         });
@@ -118,15 +126,16 @@ impl ChunkWindow {
         }
         let arrived_count = in_flight_count - self.count_in_flight();
         if round_trip.is_some() {
-            self.resize_window(arrived_count);
+            self.resize_window(arrived_count, own_delay);
         }
         arrived_count > 0 || self.chunks.len() < chunk_count
     }
 
-    fn resize_window(&mut self, arrived_count: u64) {
+    fn resize_window(&mut self, arrived_count: u64, own_delay: Duration) {
         self.min_round_trip = self.min_round_trip.min(self.round_trip);
         let queue_time = self.round_trip - self.min_round_trip;
-        let target_count = if queue_time <= self.min_round_trip / 2 {
+        let tolerance = self.min_round_trip / 2 + 2 * own_delay.min(MAX_OWN_DELAY);
+        let target_count = if queue_time <= tolerance {
             MAX_WINDOW_CHUNKS.get()
         } else if queue_time <= self.min_timeout {
             INITIAL_WINDOW_CHUNKS

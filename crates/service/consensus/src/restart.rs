@@ -345,10 +345,10 @@ impl SpaceQuery {
     pub fn start_if_due(&mut self, context: &mut Context) {
         // The leader repeats its chunks to all followers at once, possibly less often than a query expires.
         // Two that have cancelled each other's queries would then start together again, despite the jitter.
+        // So each may skip a chunk, but only one, because the next can be 2 s away.
         if context.now() >= self.expiry_time
-            && (!self.is_cancelled || context.random.sample_bool(0.5))
+            && (!std::mem::take(&mut self.is_cancelled) || context.random.sample_bool(0.5))
         {
-            self.is_cancelled = false;
             tracing::warn!("no space for a snapshot: formatting the disk once every peer has data");
             // The jitter separates two replicas that have cancelled each other's queries.
             let factor = 1.0 + context.random.sample_fraction();

@@ -19,11 +19,14 @@ use flushline_protocol::{
 use flushline_store::{CacheMiss, ReadToken, Snapshot, Store, StoreError};
 
 use crate::chunk_window::{ChunkWindow, MAX_WINDOW_CHUNKS};
+use crate::clock::Clock;
 use crate::context::Context;
 use crate::lineage::Lineage;
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
 
 const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 256 << 10);
+/// Sending this many chunks of copied tables takes about as long as a batch of requests.
+const MAX_COPIED_CHUNKS_PER_STEP: usize = 16;
 /// In election timeouts: how long a transfer without progress may delay a compaction.
 const STALL_TIMEOUT_FACTOR: u32 = 8;
 /// An unanswered transfer starts again once the tree has shrunk by this fraction, because it may fit then.
@@ -54,7 +57,8 @@ struct LogBudget {
 
 pub struct SnapshotSender {
     source: Source,
-    /// An estimate, which is too high if the tree has overwritten records.
+    /// An estimate, which is too high if the snapshot omits overwritten records.
+    size_bytes: u64,
     unsent_bytes: u64,
     /// Whether proposals yield to this transfer while it makes progress.
     may_throttle: bool,
@@ -86,6 +90,7 @@ impl SnapshotSender {
     ) -> Self {
         let start_time = context.now();
         Self {
+            size_bytes: snapshot.size_bytes(),
             unsent_bytes: snapshot.size_bytes(),
             may_throttle,
             log_budget: None,
@@ -107,10 +112,10 @@ impl SnapshotSender {
         self.transfer_number
     }
 
-    pub fn handle_progress(&mut self, now: Timestamp, progress: &SnapshotProgress) {
+    pub fn handle_progress(&mut self, clock: &Clock, progress: &SnapshotProgress) {
         self.is_accepted = true;
-        if self.window.handle_progress(now, progress) {
-            self.last_progress_time = now;
+        if self.window.handle_progress(clock.now(), progress, clock.recent_jitter()) {
+            self.last_progress_time = clock.now();
         }
     }
 
@@ -159,10 +164,14 @@ impl SnapshotSender {
         }
     }
 
-    /// Reads at most one chunk, so that a transfer adds little to the latency of other work.
+    /// Sends a bounded number of chunks, so that a transfer adds little to the latency of other work.
     pub fn advance(&mut self, context: &mut Context, peer: ReplicaIndex) {
-        if self.can_read_chunk() {
-            self.send_next_chunk(context, peer);
+        let is_copy =
+            matches!(&self.source, Source::Pinned(snapshot) if snapshot.is_copying_tables());
+        for _ in 0..if is_copy { MAX_COPIED_CHUNKS_PER_STEP } else { 1 } {
+            if self.can_read_chunk() {
+                self.send_next_chunk(context, peer);
+            }
         }
         let stall_timeout = STALL_TIMEOUT_FACTOR * context.config.timeouts.election;
         let is_stalled =
@@ -177,9 +186,9 @@ impl SnapshotSender {
         let is_progressing = self.is_accepted && !is_stalled;
         let has_priority = self.may_throttle && is_progressing;
         match &self.source {
-            Source::Pinned(snapshot) => {
+            Source::Pinned(_) => {
                 let has_shrunk = || {
-                    let size_bytes = snapshot.size_bytes();
+                    let size_bytes = self.size_bytes;
                     store.estimate_snapshot_bytes() < size_bytes - size_bytes / SHRINKAGE_DIVISOR
                 };
                 // The window holds all that remains of a snapshot whose last chunk is read.
@@ -234,7 +243,7 @@ impl SnapshotSender {
             transfer_number: self.transfer_number,
             position: snapshot.position(),
             configuration: Box::new(self.configuration.clone()),
-            size_bytes: snapshot.size_bytes(),
+            size_bytes: self.size_bytes,
             index,
             transmission_number: 0,
             data: content.data,
@@ -382,6 +391,7 @@ impl SnapshotReceiver {
                     .into_iter()
                     .for_each(|range| store.report_missing_records(range));
                 (context.has_data, *lineage) = (true, Lineage::Shared);
+                tracing::info!(%install.position, "installed the snapshot");
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;
                 return true;

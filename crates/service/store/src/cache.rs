@@ -52,6 +52,12 @@ impl BlockHandle {
         self.offset as usize..self.offset as usize + self.length as usize
     }
 
+    /// Returns the block between this one and `later`, unless they are adjacent.
+    pub fn locate_gap_before(self, later: Self) -> Option<Self> {
+        let offset = self.to_range().end as u32;
+        (offset < later.offset).then(|| Self { offset, length: later.offset - offset })
+    }
+
     /// Omits the checksum.
     pub fn to_content_range(self) -> Range<usize> {
         self.offset as usize..self.to_range().end.saturating_sub(CHECKSUM_BYTES)

@@ -65,12 +65,16 @@ pub fn write_varints<const N: usize>(output: &mut Vec<u8>, values: [usize; N]) {
 /// Appends the checksum of `output[start..]`. `seed` identifies the expected content, so that
 /// intact but stale or misdirected data fails verification too.
 pub fn append_checksum(output: &mut Vec<u8>, start: usize, seed: u64) {
-    let checksum = xxh3_64_with_seed(&output[start..], seed) as u32;
-    output.extend_from_slice(&checksum.to_le_bytes());
+    let checksum = compute_checksum(&output[start..], seed);
+    output.extend_from_slice(&checksum);
+}
+
+pub fn compute_checksum(content: &[u8], seed: u64) -> [u8; CHECKSUM_BYTES] {
+    (xxh3_64_with_seed(content, seed) as u32).to_le_bytes()
 }
 
 /// Returns `data` without its trailing checksum, if that matches.
 pub fn verify_checksum(data: &[u8], seed: u64) -> Option<&[u8]> {
     let (content, checksum) = data.split_last_chunk::<CHECKSUM_BYTES>()?;
-    (xxh3_64_with_seed(content, seed) as u32 == u32::from_le_bytes(*checksum)).then_some(content)
+    (compute_checksum(content, seed) == *checksum).then_some(content)
 }

@@ -29,6 +29,8 @@ pub enum Purpose {
     ArchiveRead(Arc<Extent>),
     /// The same for the read of a whole table that is to be resident.
     TableRead(Arc<Extent>),
+    /// The same for a table that a snapshot copies.
+    ExportRead(Arc<Extent>),
     LogWrite,
     /// The reference prevents the reuse of the range while the write is in flight.
     ExtentWrite(Arc<Extent>),
@@ -109,6 +111,10 @@ impl IoQueue {
 
     pub fn take_error(&mut self) -> Option<StoreError> {
         self.error.take()
+    }
+
+    pub fn sector_bytes(&self) -> u32 {
+        self.sector_bytes as u32
     }
 
     pub fn round_down_to_sector(&self, offset: u64) -> u64 {
@@ -287,6 +293,7 @@ impl IoQueue {
                     | Purpose::StructureRead
                     | Purpose::ArchiveRead(_)
                     | Purpose::TableRead(_)
+                    | Purpose::ExportRead(_)
             )
         });
     }

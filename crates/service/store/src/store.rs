@@ -11,6 +11,7 @@ mod repair;
 mod reservation;
 mod scrub;
 mod snapshot;
+mod table_copy;
 mod watermark;
 
 use std::time::Duration;
@@ -35,6 +36,7 @@ pub use self::scrub::ScrubProgress;
 use self::scrub::Scrubber;
 use self::snapshot::Install;
 pub use self::snapshot::{Snapshot, SnapshotChunk};
+use self::table_copy::ExportReads;
 use self::watermark::Watermark;
 use crate::cache::BlockCache;
 use crate::compaction::{Compactor, has_costly_tombstones};
@@ -77,6 +79,7 @@ pub struct Store {
     fullness: Fullness,
     start_tracker: StartTracker,
     install: Option<Install>,
+    export_reads: ExportReads,
     /// The configuration of the last manifest, and those applied since.
     configurations: Vec<Configuration>,
     reservation: Reservation,
@@ -116,6 +119,7 @@ impl Store {
             fullness: Fullness::default(),
             start_tracker: StartTracker::default(),
             install: None,
+            export_reads: ExportReads::default(),
             configurations: Vec::new(),
             reservation: Reservation::default(),
             repairs: Repairs::default(),
@@ -170,6 +174,9 @@ impl Store {
             (Purpose::TableRead(extent), result) => {
                 self.residency.complete_read(&self.tree.runs, &extent, result.unwrap_or_default())
             }
+            (Purpose::ExportRead(_extent), result) => {
+                self.export_reads.complete_read(&mut self.volume.io, id, result.unwrap_or_default())
+            }
             (Purpose::StructureRead, result) => self.verify_structure(&result.unwrap_or_default()),
             (Purpose::Reservation { end_offset }, result) => {
                 self.complete_reservation(end_offset, result.is_ok())
@@ -195,6 +202,7 @@ impl Store {
         reports.into_iter().for_each(|report| self.handle_block_report(report));
         self.archive.handle_tick();
         self.residency.handle_tick();
+        self.export_reads.handle_tick(&mut self.volume.io);
         self.retry_reservation();
         self.fullness.is_exhausted = false;
         self.retry_damaged_blocks();

@@ -58,9 +58,7 @@ impl Table {
 
     /// The key digests lie between the filter and the index. Earlier disk formats have none.
     pub fn locate_key_digests(&self) -> Option<BlockHandle> {
-        let offset = self.filter?.to_range().end as u32;
-        (offset < self.index.offset)
-            .then(|| BlockHandle { offset, length: self.index.offset - offset })
+        self.filter?.locate_gap_before(self.index)
     }
 
     /// Yields the blocks that hold no records and are not the index.

@@ -32,7 +32,12 @@ impl Volume {
         builder: &mut TableBuilder,
         encoded: EncodedTable,
     ) -> Result<Table, StoreError> {
-        let BuiltTable { table, data } = builder.allocate_table(&mut self.allocator, encoded)?;
+        let built = builder.allocate_table(&mut self.allocator, encoded)?;
+        Ok(self.submit_table(built))
+    }
+
+    /// Like [`Self::write_table`], for a table that has its extent.
+    pub fn submit_table(&mut self, BuiltTable { table, data }: BuiltTable) -> Table {
         // Otherwise the first lookups after each compaction would wait for three reads in turn.
         if table.get_resident().is_none() {
             for handle in table.filter.into_iter().chain([table.index]) {
@@ -41,7 +46,7 @@ impl Volume {
             }
         }
         self.io.submit_padded_write(table.extent.clone(), data);
-        Ok(table)
+        table
     }
 
     /// Lends the block to `inspect`: changing its reference count would cost a CPU cache miss.

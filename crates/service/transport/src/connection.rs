@@ -86,6 +86,8 @@ pub(crate) struct Connection {
     pub output: Vec<u8>,
     /// The size of the last output, which predicts that of the next.
     pub last_output_bytes: usize,
+    /// The prefix of `output`, or with TLS of the ciphertext, that the socket has taken.
+    pub written_bytes: usize,
     pub handshake_bytes: usize,
     /// `unparsed_input` may hold whole frames, and nothing is read until they are parsed.
     pub is_parse_suspended: bool,
@@ -119,6 +121,7 @@ impl Connection {
             unparsed_input: Vec::new(),
             output: Vec::new(),
             last_output_bytes: 0,
+            written_bytes: 0,
             handshake_bytes: 0,
             is_parse_suspended: false,
             is_read_queued: false,
@@ -141,6 +144,7 @@ impl Connection {
 
     pub fn count_unsent_bytes(&self) -> usize {
         self.output.len() + self.tls.as_ref().map_or(0, |tls| tls.ciphertext.len())
+            - self.written_bytes
     }
 
     /// Reads once into the empty `buffer`, and returns whether another read is needed. A short read
@@ -200,17 +204,22 @@ impl Connection {
         if bytes.is_empty() {
             return Ok(());
         }
-        match self.stream.write(bytes) {
-            Ok(length) if length == bytes.len() => *bytes = Vec::new(),
-            Ok(length) => drop(bytes.drain(..length)),
+        match self.stream.write(&bytes[self.written_bytes..]) {
+            Ok(length) => self.written_bytes += length,
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             // Input that preceded the reset, such as a rejection, is still readable.
             Err(error)
                 if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) =>
             {
-                *bytes = Vec::new();
+                self.written_bytes = bytes.len();
             }
             Err(error) => return Err(error.into()),
+        }
+        if self.written_bytes == bytes.len() {
+            (*bytes, self.written_bytes) = (Vec::new(), 0);
+        } else if self.written_bytes >= bytes.len() / 2 {
+            // Moving the rest after each write would copy a long queue many times.
+            bytes.drain(..std::mem::take(&mut self.written_bytes));
         }
         self.is_write_blocked = !bytes.is_empty();
         Ok(())
@@ -241,6 +250,29 @@ mod tests {
             now - connection.unparsed_since
         };
         (0..100).map(read_chunk).max().unwrap()
+    }
+
+    #[test]
+    fn output_that_needs_many_writes_arrives_once_and_in_order() {
+        use std::io::Read;
+
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut reader = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let stream = listener.accept().unwrap().0;
+        stream.set_nonblocking(true).unwrap();
+        let mut connection = Connection::new(TcpStream::from_std(stream), None, Origin::Outgoing);
+        let expected = Vec::from_iter((0..6_000_000_u32).flat_map(u32::to_le_bytes));
+        let (mut parts, mut actual) = (expected.chunks(8 << 20), Vec::new());
+        let mut queued_bytes = 0;
+        while actual.len() < expected.len() {
+            let part = parts.next().unwrap_or_default();
+            connection.output.extend_from_slice(part);
+            queued_bytes += part.len();
+            connection.write_output().unwrap();
+            let in_flight_bytes = queued_bytes - connection.count_unsent_bytes() - actual.len();
+            (&mut reader).take(in_flight_bytes as u64).read_to_end(&mut actual).unwrap();
+        }
+        assert!(actual == expected && connection.output.is_empty());
     }
 
     #[test]

@@ -257,6 +257,7 @@ impl Leader {
             ConsensusMessage::AppendResponse { nonce, flushed, read_round, .. } => {
                 context.raft.handle_acknowledgement(from, flushed);
                 peer.snapshot_end_time.take_if(|_| flushed > Lsn(0));
+                peer.needs_merged_snapshot &= flushed == Lsn(0);
                 if nonce == context.nonce && flushed <= context.raft.last_position().lsn {
                     (peer.counted, peer.reported) =
                         (peer.counted.max(flushed), peer.reported.max(flushed));
@@ -286,10 +287,11 @@ impl Leader {
                     progress,
                 ) {
                     (Some(sender), Some(progress)) => {
-                        sender.handle_progress(context.now(), &progress)
+                        sender.handle_progress(&context.clock, &progress)
                     }
                     (Some(_), None) => {
                         peer.snapshot_end_time.get_or_insert(context.now());
+                        peer.needs_merged_snapshot = true;
                         peer.end_snapshot(context)
                     }
                     (None, _) => return,
@@ -445,7 +447,7 @@ impl Leader {
                     || is_damage_final && !context.membership().learners.contains_key(&peer.index))
             {
                 self.snapshot_count += 1;
-                let snapshot = context.raft.start_snapshot(peer.index);
+                let snapshot = context.raft.start_snapshot(peer.index, !peer.needs_merged_snapshot);
                 peer.snapshot_lsn = Some(snapshot.position().lsn);
                 let configuration = context.raft.configurations().applied().clone();
                 let samples = context.raft.store().log().sample_entries(snapshot.position().lsn);

@@ -33,6 +33,9 @@ pub struct Peer {
     pub snapshot_lsn: Option<Lsn>,
     /// The `SnapshotSender::is_preempted` of the last transfer.
     pub was_snapshot_preempted: bool,
+    /// A transfer has ended since the last acknowledgement, because the peer ended it or a read failed. The
+    /// cause may be the size of the tables or unknown damage in them, so the next snapshot is a merged one.
+    pub needs_merged_snapshot: bool,
     /// See `FollowerStatus::failed_snapshot_ms`.
     pub snapshot_end_time: Option<Timestamp>,
 }
@@ -54,6 +57,7 @@ impl Peer {
             snapshot: None,
             snapshot_lsn: None,
             was_snapshot_preempted: false,
+            needs_merged_snapshot: false,
             snapshot_end_time: None,
         }
     }
@@ -138,6 +142,7 @@ impl Peer {
         (self.has_requested_snapshot, self.may_match_log) = (false, false);
         let Some(sender) = self.snapshot.take() else { return };
         self.was_snapshot_preempted = sender.is_preempted;
+        self.needs_merged_snapshot |= sender.is_damaged();
         if context.raft.is_awaiting_snapshot(self.index) {
             context.raft.end_snapshot(self.index);
         }

@@ -136,8 +136,12 @@ impl Raft {
     }
 
     /// Suspends appends to `peer`.
-    pub fn start_snapshot(&mut self, peer: ReplicaIndex) -> Snapshot {
-        let snapshot = self.store.create_snapshot_with_damage();
+    pub fn start_snapshot(&mut self, peer: ReplicaIndex, may_copy_tables: bool) -> Snapshot {
+        let snapshot = if may_copy_tables {
+            self.store.create_snapshot_of_tables()
+        } else {
+            self.store.create_snapshot_with_damage()
+        };
         self.discard_acknowledgements(peer);
         self.get_progress_mut(peer).state =
             ProgressState::AwaitingSnapshot(snapshot.position().lsn);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_drive::{DriveFault, Latency};
+use flushline_drive::{DriveFault, Latency, SectorDamage};
 use flushline_protocol::{ConsensusMessage, Role};
 
 use crate::cluster::{Cluster, limit_snapshot_window, millis};
@@ -117,5 +117,36 @@ fn receiver_flushes_as_chunks_arrive_and_waits_for_a_stalled_flush() {
     cluster.apply_disk_fault(follower, DriveFault::ResumeFlushes);
     finish_rebuild(&mut cluster, follower);
     assert!(cluster.get_node(follower).store().used_bytes() > 75 * table_bytes);
+    cluster.check_convergence();
+}
+
+/// A saturated leader runs its replication once for each batch of requests.
+#[test]
+fn busy_leader_sends_many_chunks_in_each_step() {
+    let (mut cluster, follower) = start_rebuild();
+    cluster.network.latency = Latency::from_millis(0.2, 0.2);
+    wait_for_chunks(&mut cluster, 1);
+    let (leader, mut step_count) = (cluster.wait_for_leader(), 0);
+    while !cluster.get_node(follower).has_data() {
+        cluster.replicas[leader].paused_until = cluster.now + millis(20);
+        cluster.run_for(millis(20));
+        step_count += 1;
+    }
+    let chunk_count = cluster.get_sent_count("snapshot-chunk");
+    println!("{chunk_count} chunks in {step_count} steps");
+    assert!(chunk_count > 4 * step_count, "{chunk_count} chunks in {step_count} steps");
+}
+
+#[test]
+fn damage_that_the_leader_does_not_know_reaches_no_receiver() {
+    let (mut cluster, follower) = start_rebuild();
+    let leader = cluster.wait_for_leader();
+    // The tables follow the log.
+    let sector = Some((cluster.replicas[leader].config.store.log_bytes + (1 << 20)) / 512);
+    let damage = SectorDamage::FlippedBit;
+    cluster.apply_disk_fault(leader, DriveFault::DamageSector { damage, sector, seed: 1 });
+    finish_rebuild(&mut cluster, follower);
+    assert!(cluster.get_node(leader).get_status().integrity.repaired_count > 0);
+    assert_eq!(cluster.get_node(follower).get_status().integrity.repaired_count, 0);
     cluster.check_convergence();
 }

@@ -1,13 +1,16 @@
-//! Export and install of the whole tree. A chunk is one block of live records.
+//! Export and install of the whole tree. A chunk is one block of live records, unless the snapshot
+//! [copies tables](super::table_copy).
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flushline_faults::Mutant;
 use flushline_protocol::{EntrySample, KeyRange, LogPosition};
 
 use super::Store;
 use super::repair::SurvivorFilter;
+use super::table_copy::{TableExport, TableImport};
 use crate::block::{BlockBuilder, BlockCursor};
 use crate::cache::BlockSet;
 use crate::compaction::Compactor;
@@ -23,6 +26,32 @@ use crate::{CacheMiss, MalformedData, ReadToken, StoreError};
 /// An install flushes after this many tables, so that its end does not wait for all of them. It takes no
 /// chunk while twice as many wait for the next flush.
 const TABLES_PER_FLUSH: usize = 16;
+const RECORDS_TAG: u8 = 0;
+const LAYOUT_TAG: u8 = 1;
+const TABLE_START_TAG: u8 = 2;
+const MALFORMED: MalformedData = MalformedData("snapshot chunk");
+
+pub(super) enum ChunkContent {
+    Records(Vec<u8>),
+    Layout(Vec<u8>),
+    TableStart(Vec<u8>),
+    TableSlice(Bytes),
+}
+
+impl ChunkContent {
+    /// Appends a tag and a checksum, except to a slice, whose blocks have checksums.
+    fn encode(self, chunk_index: u64) -> Bytes {
+        let (mut data, tag) = match self {
+            Self::Records(data) => (data, RECORDS_TAG),
+            Self::Layout(data) => (data, LAYOUT_TAG),
+            Self::TableStart(data) => (data, TABLE_START_TAG),
+            Self::TableSlice(data) => return data,
+        };
+        data.push(tag);
+        append_checksum(&mut data, 0, chunk_index);
+        data.into()
+    }
+}
 
 /// The tree at one position, and a cursor in it. Its tables stay allocated until it is dropped.
 pub struct Snapshot {
@@ -38,11 +67,17 @@ pub struct Snapshot {
     readability: Result<(), CacheMiss>,
     /// Present if the snapshot skips damage.
     survivor_filter: Option<SurvivorFilter>,
+    /// Present if the chunks are copies of the tables.
+    table_export: Option<TableExport>,
     chunk: BlockBuilder,
     chunk_count: u64,
 }
 
 impl Snapshot {
+    pub fn is_copying_tables(&self) -> bool {
+        self.table_export.is_some()
+    }
+
     pub fn position(&self) -> LogPosition {
         self.position
     }
@@ -74,22 +109,29 @@ pub struct SnapshotChunk {
 /// The tables received so far. No manifest names them, so a crash or an abort frees them.
 pub struct Install {
     builder: TableBuilder,
+    /// The output of `builder`.
     run: Run,
+    /// The runs below `run`, if the snapshot copies tables.
+    table_import: Option<TableImport>,
     chunk_count: u64,
     /// The tables that were written when the last flush was submitted for this install.
     flushed_table_count: usize,
 }
 
 impl Install {
+    fn count_tables(&self) -> usize {
+        self.run.tables.len() + self.table_import.as_ref().map_or(0, |import| import.table_count)
+    }
+
     fn count_unflushed_tables(&self) -> usize {
-        self.run.tables.len() - self.flushed_table_count
+        self.count_tables() - self.flushed_table_count
     }
 
     /// Returns whether the caller must submit a flush. Durability does not depend on it.
     pub(super) fn start_due_flush(&mut self) -> bool {
         let is_due = self.count_unflushed_tables() >= TABLES_PER_FLUSH;
         if is_due {
-            self.flushed_table_count = self.run.tables.len();
+            self.flushed_table_count = self.count_tables();
         }
         is_due
     }
@@ -99,6 +141,18 @@ impl Install {
             self.run.tables.push(volume.write_table(&mut self.builder, encoded)?);
         }
         Ok(())
+    }
+
+    fn into_tree(self, position: LogPosition) -> Tree {
+        let Some(import) = self.table_import else {
+            return Tree::new(vec![Arc::new(self.run)], position);
+        };
+        let (delete_count, newest_run) =
+            (import.delete_count, Some(self.run).filter(|run| !run.tables.is_empty()));
+        let runs = newest_run.into_iter().chain(import.into_runs()).map(Arc::new).collect();
+        let mut tree = Tree::new(runs, position);
+        tree.delete_count = delete_count;
+        tree
     }
 }
 
@@ -122,6 +176,22 @@ impl Store {
         }
     }
 
+    /// Like `create_snapshot_with_damage`, but its chunks are copies of the tables if the tree is large, has no
+    /// known damage and leaves space. If such a snapshot cannot be read or installed, a merged one still may.
+    pub fn create_snapshot_of_tables(&mut self) -> Snapshot {
+        let mut snapshot = self.create_snapshot_with_damage();
+        if !self.is_repairing()
+            && self.tree.dropped_blocks.is_empty()
+            && self.volume.cache.bad_blocks.is_empty()
+        {
+            let delete_counts = snapshot.memtables.iter().map(|memtable| memtable.delete_count);
+            let delete_count = self.tree.delete_count + delete_counts.sum::<u64>();
+            snapshot.table_export =
+                TableExport::new(&snapshot.runs, delete_count, &self.volume.allocator);
+        }
+        snapshot
+    }
+
     /// Like `create_snapshot` for the records in `keys`. It copies those of the memtable, and so
     /// causes no checkpoint.
     pub fn create_range_snapshot(&mut self, keys: KeyRange) -> Snapshot {
@@ -137,6 +207,7 @@ impl Store {
             readability: self.repairs.check_complete(|suspect| suspect.overlaps(&keys)),
             survivor_filter: None,
             keys,
+            table_export: None,
             chunk: BlockBuilder::default(),
             chunk_count: 0,
         }
@@ -181,6 +252,14 @@ impl Store {
         self.fullness.has_failed_install
     }
 
+    fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), CacheMiss> {
+        self.assert_open();
+        if snapshot.incarnation != self.committer.superblock.incarnation {
+            return Err(CacheMiss(ReadToken::REPAIR));
+        }
+        snapshot.readability
+    }
+
     /// Visits the next records of `snapshot`, about `max_bytes` or fewer, and returns `Continue`
     /// after the last. Each record is visited once, also if a call ends with a cache miss. After
     /// [`ReadToken::REPAIR`] the snapshot is useless: it is damaged, or precedes a format.
@@ -190,11 +269,7 @@ impl Store {
         max_bytes: usize,
         visit: impl FnMut(&[u8], &[u8]),
     ) -> Result<ControlFlow<()>, CacheMiss> {
-        self.assert_open();
-        snapshot.readability?;
-        if snapshot.incarnation != self.committer.superblock.incarnation {
-            return Err(CacheMiss(ReadToken::REPAIR));
-        }
+        self.check_snapshot(snapshot)?;
         let merge = Merge {
             memtables: snapshot.memtables.iter().map(Arc::as_ref).collect(),
             visibility: Visibility::Saved,
@@ -215,6 +290,33 @@ impl Store {
         snapshot: &mut Snapshot,
         max_bytes: usize,
     ) -> Result<SnapshotChunk, CacheMiss> {
+        self.check_snapshot(snapshot)?;
+        let (content, is_last) = if let Some(export) = &mut snapshot.table_export
+            && let Some(content) =
+                export.read_chunk(&mut self.volume.io, &mut self.export_reads, max_bytes)?
+        {
+            (content, false)
+        } else {
+            let flow = if snapshot.is_copying_tables() {
+                self.collect_memtable_records(snapshot, max_bytes)?
+            } else {
+                self.collect_live_records(snapshot, max_bytes)?
+            };
+            let mut block = Vec::new();
+            snapshot.chunk.finish_into(&mut block);
+            (ChunkContent::Records(block), flow.is_continue())
+        };
+        let data = content.encode(snapshot.chunk_count);
+        snapshot.chunk_count += 1;
+        Ok(SnapshotChunk { data, is_last })
+    }
+
+    /// Adds records to `snapshot.chunk`, and returns `Continue` after the last.
+    fn collect_live_records(
+        &mut self,
+        snapshot: &mut Snapshot,
+        max_bytes: usize,
+    ) -> Result<ControlFlow<()>, CacheMiss> {
         let mut chunk = std::mem::take(&mut snapshot.chunk);
         let free_bytes = max_bytes.saturating_sub(chunk.size_bytes());
         self.volume.cache.is_reading_snapshot = true;
@@ -222,11 +324,29 @@ impl Store {
             .visit_snapshot(snapshot, free_bytes, |key, value| chunk.add_record(key, Some(value)));
         self.volume.cache.is_reading_snapshot = false;
         snapshot.chunk = chunk;
-        let (flow, mut data) = (result?, Vec::new());
-        snapshot.chunk.finish_into(&mut data);
-        append_checksum(&mut data, 0, snapshot.chunk_count);
-        snapshot.chunk_count += 1;
-        Ok(SnapshotChunk { data: data.into(), is_last: flow.is_continue() })
+        result
+    }
+
+    /// Like `collect_live_records` for the memtables alone, whose tombstones hide records of the copied tables.
+    fn collect_memtable_records(
+        &mut self,
+        Snapshot { memtables, dropped_blocks, keys, chunk, .. }: &mut Snapshot,
+        max_bytes: usize,
+    ) -> Result<ControlFlow<()>, CacheMiss> {
+        let merge = Merge {
+            memtables: memtables.iter().map(Arc::as_ref).collect(),
+            visibility: Visibility::Saved,
+            runs: &[],
+            skipped_blocks: dropped_blocks,
+            read_ahead_count: 0,
+        };
+        merge.visit_records(&mut self.volume, &mut keys.start, |key, value| {
+            if value.is_some() || !Mutant::TableCopyOmitsTombstones.is_active() {
+                chunk.add_record(key, value);
+            }
+            let is_full = chunk.size_bytes() >= max_bytes;
+            if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })
     }
 
     /// Starts writing a second tree beside the current one, replacing an unfinished install. Fails
@@ -245,8 +365,13 @@ impl Store {
             self.compactor = Compactor::default();
         }
         let builder = TableBuilder::new(self.config, &mut self.volume.allocator, true);
-        self.install =
-            Some(Install { builder, run: Run::default(), chunk_count: 0, flushed_table_count: 0 });
+        self.install = Some(Install {
+            builder,
+            run: Run::default(),
+            table_import: None,
+            chunk_count: 0,
+            flushed_table_count: 0,
+        });
         self.abort_competing_install();
         Ok(())
     }
@@ -273,11 +398,37 @@ impl Store {
 
     /// Adds the next chunk. An error aborts the install.
     pub fn install_chunk(&mut self, data: Bytes) -> Result<(), MalformedData> {
-        const MALFORMED: MalformedData = MalformedData("snapshot chunk");
         self.assert_open();
         let mut install = self.install.take().ok_or(MALFORMED)?;
-        let block = verify_checksum(&data, install.chunk_count).ok_or(MALFORMED)?;
-        let mut next_record = BlockCursor::seek(data.slice_ref(block), &[])?;
+        if let Some(import) = install.table_import.as_mut().filter(|it| it.is_within_table()) {
+            import.extend_table(&mut self.volume, &data)?;
+        } else {
+            let tagged_content = verify_checksum(&data, install.chunk_count);
+            let (&tag, content) = tagged_content.and_then(<[u8]>::split_last).ok_or(MALFORMED)?;
+            match (tag, &mut install.table_import) {
+                (LAYOUT_TAG, None) if install.chunk_count == 0 => {
+                    let allocator = &mut self.volume.allocator;
+                    install.table_import = Some(TableImport::new(content, allocator)?);
+                    install.builder = TableBuilder::new(self.config, allocator, false);
+                }
+                (TABLE_START_TAG, Some(import)) => import.start_table(&mut self.volume, content)?,
+                (RECORDS_TAG, import) if import.as_ref().is_none_or(TableImport::is_complete) => {
+                    self.install_records(&mut install, data.slice_ref(content))?
+                }
+                _ => return Err(MALFORMED),
+            }
+        }
+        install.chunk_count += 1;
+        self.install = Some(install);
+        Ok(())
+    }
+
+    fn install_records(
+        &mut self,
+        install: &mut Install,
+        block: Bytes,
+    ) -> Result<(), MalformedData> {
+        let mut next_record = BlockCursor::seek(block, &[])?;
         while let Some(cursor) = &mut next_record {
             if !install.builder.is_in_order(cursor.key()) {
                 return Err(MALFORMED);
@@ -285,7 +436,7 @@ impl Store {
             if install.builder.is_full_for(cursor.key(), cursor.value())
                 && install.write_table(&mut self.volume).is_err()
             {
-                return self.reject_oversized_install();
+                return self.reject_oversized_install(install);
             }
             install.builder.add_record(cursor.key(), cursor.value());
             if !cursor.advance()? {
@@ -294,15 +445,14 @@ impl Store {
         }
         // This ensures that `finish_install` can write the last table.
         if install.builder.size_bytes() > self.volume.allocator.count_free_bytes() {
-            return self.reject_oversized_install();
+            return self.reject_oversized_install(install);
         }
-        install.chunk_count += 1;
-        self.install = Some(install);
         Ok(())
     }
 
-    fn reject_oversized_install(&mut self) -> Result<(), MalformedData> {
-        self.fullness.has_failed_install = true;
+    fn reject_oversized_install(&mut self, install: &Install) -> Result<(), MalformedData> {
+        // A merged snapshot may fit where a copy does not.
+        self.fullness.has_failed_install |= install.table_import.is_none();
         Err(MalformedData("snapshot, which exceeds the free space"))
     }
 
@@ -326,7 +476,7 @@ impl Store {
         }
         self.fullness.has_failed_install = false;
         (self.proposals, self.archive) = Default::default();
-        self.tree = Tree::new(vec![Arc::new(install.run)], position);
+        self.tree = install.into_tree(position);
         self.compactor = Compactor::default();
         self.cancel_repairs();
         self.log = Log::new(position, self.log.hard_state());

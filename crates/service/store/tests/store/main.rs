@@ -11,4 +11,5 @@ mod model;
 mod repair;
 mod simulation;
 mod space;
+mod table_copy;
 mod tombstones;

@@ -22,6 +22,7 @@ impl Endpoint {
             origin,
             unparsed_input,
             output,
+            written_bytes,
             has_datagram_session,
             ..
         } = self.remove_connection(id)?;
@@ -29,6 +30,7 @@ impl Endpoint {
         Some(DetachedConnection(Connection {
             unparsed_input: self.input.stop_parsing(id).unwrap_or(unparsed_input),
             output,
+            written_bytes,
             has_datagram_session,
             is_parse_suspended: true,
             ..Connection::new(stream, tls, origin)
