@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    AccessViolation, ClientId, ClientMessage, ClientNodeId, ClusterMap, ConnectionId, Delivery,
-    Endpoint as Party, InputDelay, MessageRef, MonitorRequest, NetworkFilter, NetworkRule,
-    PeerMessage, ReplicaId, RequestBatch, ServerEvent, ServerMessage, Timestamp,
+    AccessViolation, ClientId, ClientMessage, ClientNodeId, ClusterMap, ConnectionId,
+    ConsensusMessage, Delivery, Endpoint as Party, InputDelay, MessageRef, MonitorRequest,
+    NetworkFilter, NetworkRule, PeerMessage, ReplicaId, RequestBatch, ServerEvent, ServerMessage,
+    Timestamp,
 };
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, ReplyBuffer, ServerInput};
@@ -29,6 +30,8 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_CLIENT_THREAD_COUNT: usize = 3;
 /// On a smaller machine, the other threads take all cores.
 const MIN_PEER_THREAD_CORE_COUNT: usize = 6;
+/// The connection to the receiver of a snapshot stays on the peer thread for this long after a chunk.
+const SNAPSHOT_LINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Further messages that a fault delays are lost instead.
 const MAX_DELAYED_MESSAGES: usize = 1 << 16;
 
@@ -58,8 +61,10 @@ pub(crate) struct Network {
     /// Overrides `policy`.
     forces_threads: bool,
     io_threads: IoThreads,
-    /// For the other shards, whose messages must not queue behind those of clients.
+    /// For the other shards, whose messages must not queue behind those of clients, and for `snapshot_receivers`.
     peer_thread: IoThreads,
+    /// Each with the time of its last chunk. Encoding and writing those would take a third of the core thread.
+    snapshot_receivers: FxHashMap<ReplicaId, Timestamp>,
     /// The sender of each connection that was offered to `peer_thread`.
     offered_peers: FxHashMap<ConnectionId, ReplicaId>,
     /// What `peer_thread` may still deliver in this iteration.
@@ -119,6 +124,7 @@ impl Network {
             forces_threads: false,
             io_threads: IoThreads::new((core_count / 2).min(MAX_CLIENT_THREAD_COUNT)),
             peer_thread: IoThreads::new(usize::from(core_count >= MIN_PEER_THREAD_CORE_COUNT)),
+            snapshot_receivers: FxHashMap::default(),
             offered_peers: FxHashMap::default(),
             peer_budget: ClientBudget::default(),
             datagram_reader: DatagramReader::default(),
@@ -205,8 +211,26 @@ impl Network {
             self.policy.record_iteration(now, busy_time, is_sparse, read_run_queue_time)
                 || self.forces_threads;
         self.io_threads.set_running(&mut self.endpoint, needs_threads)?;
+        self.reclaim_snapshot_links(now)?;
         self.peer_thread.set_running(&mut self.endpoint, needs_threads)?;
         Ok(now)
+    }
+
+    /// Returns the connections of ended transfers to the core thread, because commits and elections wait for them.
+    /// The others return too, and move again with their next message.
+    fn reclaim_snapshot_links(&mut self, now: Timestamp) -> io::Result<()> {
+        if self.snapshot_receivers.is_empty() {
+            return Ok(());
+        }
+        let ended =
+            self.snapshot_receivers.extract_if(|_, time| now - *time > SNAPSHOT_LINK_TIMEOUT);
+        for (peer, _) in Vec::from_iter(ended) {
+            self.peer_thread.set_running(&mut self.endpoint, false)?;
+            if let Some(&PeerLink::Open(connection)) = self.peer_links.get(&peer) {
+                self.endpoint.prioritize_close(connection);
+            }
+        }
+        Ok(())
     }
 
     /// Returns once every thread has passed all queued messages to their sockets.
@@ -432,6 +456,10 @@ impl Network {
             }
             Transfer::ToPeer(peer, message) => {
                 let connection = self.connect_peer(peer)?;
+                if matches!(message, PeerMessage::Consensus(ConsensusMessage::SnapshotChunk(_), _))
+                {
+                    self.snapshot_receivers.insert(peer, read_clock());
+                }
                 if self.peer_thread.has_connection(connection) {
                     let output = ClientOutput::Peer(message.into());
                     self.peer_thread.send_output(&mut self.endpoint, connection, output);
@@ -448,7 +476,7 @@ impl Network {
     }
 
     fn offer_peer_connection(&mut self, peer: ReplicaId, connection: ConnectionId) {
-        if peer.shard != self.replica.shard
+        if (peer.shard != self.replica.shard || self.snapshot_receivers.contains_key(&peer))
             && !self.is_grouped
             && self.peer_thread.offer_connection(connection)
         {
