@@ -142,6 +142,16 @@ pub struct HealthReport {
     pub requests_frequent_reports: bool,
     /// The sender suspects its disk, and needs samples from peers that have nothing to read.
     pub requests_read_probes: bool,
+    pub long_stalls: LongStalls,
+}
+
+/// Describes the reads of the last few seconds that took far longer than a transfer of the leadership.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LongStalls {
+    /// One began while the replica led.
+    pub has_leader_stall: bool,
+    /// One began while it did not, or a slow read is still pending.
+    pub has_follower_stall: bool,
 }
 
 /// Consecutive lost messages count as one gap, so that a short partition is no lossy link.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_device::{IoCommand, IoId, IoRequest};
-use flushline_protocol::Timestamp;
+use flushline_protocol::{LongStalls, Timestamp};
 
 use super::window::LatencyWindow;
 use super::{REPORT_INTERVAL, SLOWNESS_FACTOR};
@@ -14,6 +14,10 @@ const CONCURRENT_READ_COUNT: usize = 64;
 /// A longer read counts as several.
 const BYTES_PER_SAMPLE: u32 = 64 << 10;
 const MIN_STALL: Duration = Duration::from_millis(100);
+/// A transfer of the leadership costs clients a tenth of this.
+pub const MIN_LONG_STALL: Duration = Duration::from_millis(500);
+/// Beyond its usual latency, a read that is pending for this long may be the start of a stall.
+const STALL_ONSET_MARGIN: Duration = Duration::from_millis(10);
 const STALL_WINDOW: Duration = Duration::from_secs(8);
 /// The store numbers its commands from 1.
 const PROBE_ID: IoId = IoId(0);
@@ -29,6 +33,12 @@ pub struct DiskHealth {
     /// Also of a stall that was discarded.
     last_stall_time: Option<Timestamp>,
     last_read_time: Timestamp,
+    /// Whether the replica leads, and whether it did when the timed read began.
+    pub is_leader: bool,
+    is_leader_read: bool,
+    /// The ends of the last stalls of at least `MIN_LONG_STALL`.
+    last_leader_stall_time: Option<Timestamp>,
+    last_follower_stall_time: Option<Timestamp>,
     /// The longest recent delay of the process's timers.
     pub timer_delay: Duration,
 }
@@ -70,6 +80,9 @@ impl DiskHealth {
             IoCommand::Flush => (&mut self.flushes, 1),
             IoCommand::Read { length, .. } | IoCommand::DirectRead { length, .. } => {
                 self.last_read_time = now;
+                if self.reads.command.is_none() {
+                    self.is_leader_read = self.is_leader;
+                }
                 let queue_rounds = pending_read_count.div_ceil(CONCURRENT_READ_COUNT) as u32;
                 (&mut self.reads, queue_rounds.max(length.div_ceil(BYTES_PER_SAMPLE)).max(1))
             }
@@ -86,6 +99,11 @@ impl DiskHealth {
         if let Some(latency) = self.reads.record_completion(now, id).filter(|it| *it >= min_stall) {
             self.stalls.push_back((now, latency));
             self.last_stall_time = Some(now);
+            if latency >= MIN_LONG_STALL && self.is_leader_read {
+                self.last_leader_stall_time = Some(now);
+            } else if latency >= MIN_LONG_STALL {
+                self.last_follower_stall_time = Some(now);
+            }
         }
         id == PROBE_ID
     }
@@ -122,6 +140,28 @@ impl DiskHealth {
 
     pub fn has_recent_stall(&self, now: Timestamp) -> bool {
         self.last_stall_time.is_some_and(|time| now - time <= STALL_WINDOW)
+    }
+
+    pub fn get_long_stalls(&self, now: Timestamp) -> LongStalls {
+        let is_recent =
+            |time: Option<Timestamp>| time.is_some_and(|time| now - time <= STALL_WINDOW);
+        LongStalls {
+            has_leader_stall: is_recent(self.last_leader_stall_time),
+            has_follower_stall: is_recent(self.last_follower_stall_time)
+                || self.is_read_overdue(now),
+        }
+    }
+
+    /// Whether the timed read has been pending for much longer than reads and timers usually take.
+    pub fn is_read_overdue(&self, now: Timestamp) -> bool {
+        self.reads.command.as_ref().is_some_and(|timed| {
+            let elapsed = (now - timed.start_time) / timed.round_count;
+            // The median costs a sort, and nearly every read is far below the margin.
+            elapsed >= STALL_ONSET_MARGIN && {
+                let median = self.reads.window.compute_percentile(50).unwrap_or(MIN_STALL);
+                elapsed >= STALL_ONSET_MARGIN + SLOWNESS_FACTOR * (median + self.timer_delay)
+            }
+        })
     }
 
     /// Returns the mean time that a read at a random instant has waited for stalls, or `None` without

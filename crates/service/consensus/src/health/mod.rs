@@ -11,6 +11,9 @@
 //! Ten samples a second cannot show a loss of a few percent, and a follower may read nothing. So a leader
 //! that sees a first sign of trouble asks all members for more reports, or for probes of their disks.
 //!
+//! Long stalls of reads may follow the leadership, so that no lasting handover helps. Once they have hit two
+//! leaders, and no follower's probes, a leader *evades* the next: it transfers as soon as a read is overdue.
+//!
 //! All times here are the driver's, so that pauses count as latency.
 
 mod cpu;
@@ -28,6 +31,7 @@ use flushline_protocol::{
 };
 
 use self::disk::DiskHealth;
+pub use self::disk::MIN_LONG_STALL;
 use self::link::{Link, compare_loss_rates, has_much_more_loss};
 use self::window::LatencyWindow;
 use crate::NodeOutput;
@@ -156,6 +160,7 @@ impl Health {
         health.update_fitness(now, membership);
         // An unfit replica keeps measuring, or the lack of samples would make it fit again.
         let is_measuring = is_leader || !health.is_fit(now);
+        let long_stalls = health.disk.get_long_stalls(now);
         if is_measuring && health.suspects_links(now, membership) {
             if now >= health.suspects_links_until {
                 tracing::debug!(
@@ -179,13 +184,16 @@ impl Health {
             quorum_loss: health.quorum_loss,
             cpu: health.cpu,
             requests_frequent_reports: now < health.suspects_links_until,
-            requests_read_probes: is_measuring && health.suspects_reads(now),
+            requests_read_probes: is_measuring && health.suspects_reads(now)
+                || long_stalls.has_leader_stall,
+            long_stalls,
         };
         let is_requested = |get_request: fn(&HealthReport) -> bool| {
             get_request(&own_report) || health.peers.values().any(|peer| get_request(&peer.report))
         };
         let is_frequent = is_requested(|report| report.requests_frequent_reports);
         if is_requested(|report| report.requests_read_probes) {
+            health.disk.is_leader = is_leader;
             context.outputs.extend(health.disk.start_due_probe(now).map(NodeOutput::Disk));
         }
         let interval = if is_frequent { FREQUENT_REPORT_INTERVAL } else { REPORT_INTERVAL };
@@ -350,6 +358,26 @@ impl Health {
                 && self.is_much_worse(now, report)
                 && (has_worse_latency(latest, report.latencies)
                     || self.has_worse_environment(now, report))
+        })
+    }
+
+    /// Whether a read is overdue in a shard in which long stalls have recently hit two leaders.
+    pub fn expects_long_stall(&self, now: Timestamp) -> bool {
+        self.disk.is_read_overdue(now) && {
+            let peers = self.peers.values().map(|peer| peer.report.long_stalls);
+            let stalls = peers.chain([self.disk.get_long_stalls(now)]);
+            stalls.filter(|stalls| stalls.has_leader_stall).count() >= 2
+        }
+    }
+
+    /// Whether the reads of `peer` have not stalled while it followed, and nothing else is much worse there.
+    pub fn can_evade_stall_to(&self, peer: ReplicaIndex) -> bool {
+        self.peers.get(&peer).is_some_and(|PeerHealth { report, .. }| {
+            !report.long_stalls.has_follower_stall
+                && report.latencies.read.is_some()
+                && !has_worse_latency(Latencies { read: None, ..report.latencies }, self.latencies)
+                && !has_much_more_loss(report.quorum_loss, self.quorum_loss)
+                && !cpu::has_much_less_time(report.cpu, self.cpu)
         })
     }
 

@@ -6,7 +6,7 @@ use flushline_protocol::ReplicaIndex;
 
 use super::{Leader, Phase};
 use crate::context::Context;
-use crate::health::HandoverReason;
+use crate::health::{HandoverReason, MIN_LONG_STALL};
 use crate::{NodeOutput, TransferError};
 
 /// How long an unreachable leader stays if no peer is fit. The cause may well be in the receivers.
@@ -59,6 +59,20 @@ impl Leader {
     /// Like [`Self::start_transfer`]. Does nothing if no peer is ready, so the caller must try again.
     pub fn transfer_to_best_peer(&mut self, context: &mut Context) {
         self.transfer_to_best_of(context, |_, _| true);
+    }
+
+    /// Transfers the leadership at the start of a stall that is likely to be long. It starts no hold-down, because the
+    /// successor may need this replica for the next stall.
+    pub fn evade_read_stall(&mut self, context: &mut Context) {
+        if self.is_serving()
+            && context.health.expects_long_stall(context.clock.driver_time())
+            && context.now() - self.election_time >= MIN_LONG_STALL
+            && self.transfer_to_best_of(context, |context, peer| {
+                context.health.can_evade_stall_to(peer)
+            })
+        {
+            tracing::warn!("handing over, because a read is overdue after stalls of two leaders");
+        }
     }
 
     /// Like [`Self::transfer_to_best_peer`], but only to a peer that is likely to do better.

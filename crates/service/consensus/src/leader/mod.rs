@@ -328,6 +328,7 @@ impl Leader {
         {
             self.hand_over(context, HandoverReason::Slow);
         }
+        self.evade_read_stall(context);
         self.advance_reconfiguration(context, is_heartbeat);
         self.append_proposals(context);
         self.advance_snapshots(context);

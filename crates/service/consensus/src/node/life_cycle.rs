@@ -93,6 +93,7 @@ impl Node {
                 StoreOutput::Io(request) => {
                     let (now, read_count) =
                         (self.context.clock.driver_time(), self.store().count_pending_reads());
+                    self.context.health.disk.is_leader = self.state.as_leader_mut().is_some();
                     self.context.health.disk.record_request(now, &request, read_count);
                     self.context.outputs.push_back(NodeOutput::Disk(request))
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_drive::DriveFault;
-use flushline_protocol::CpuPressure;
+use flushline_protocol::{CpuPressure, ReplicaIndex};
 
 use crate::cluster::{Cluster, millis};
 
@@ -316,4 +316,53 @@ fn hosts_that_throttle_only_a_leader_cause_no_cycle_of_handovers() {
         steal_time(cluster, 120, [0, 1, 2].map(|index| if leader == Some(index) { 50 } else { 0 }))
     });
     assert_eq!(count, 2);
+}
+
+/// Blocks the reads of the leader for 1.2 s, and runs 0.8 s more. Returns how long it led during the stall.
+fn stall_reads_of_leader(cluster: &mut Cluster) -> Duration {
+    let (leader, start_time) = (cluster.wait_for_leader(), cluster.now);
+    cluster.apply_disk_fault(leader, DriveFault::BlockReads);
+    cluster.get_node(leader).request_scrub();
+    while cluster.find_leader() == Some(leader) && cluster.now - start_time < millis(1200) {
+        cluster.run_for(millis(5));
+    }
+    let duration = cluster.now - start_time;
+    cluster.run_for(millis(1200) - duration);
+    cluster.apply_disk_fault(leader, DriveFault::ResumeReads);
+    cluster.run_for(millis(800));
+    duration
+}
+
+#[test]
+fn leaders_evade_stalls_that_follow_the_leadership_until_those_end() {
+    let mut cluster = Cluster::start_serving(1, 3);
+    let durations = Vec::from_iter((0..12).map(|_| stall_reads_of_leader(&mut cluster)));
+    assert!(durations[..2].iter().all(|duration| *duration == millis(1200)), "{durations:?}");
+    assert!(durations[5..].iter().all(|duration| *duration <= millis(100)), "{durations:?}");
+    assert_eq!(run_steps(&mut cluster, 9, run_step), 0);
+    assert_eq!(stall_reads_of_leader(&mut cluster), millis(1200));
+}
+
+#[test]
+fn replicas_whose_reads_stall_in_turn_do_not_trade_the_leadership() {
+    let mut cluster = Cluster::start_serving(1, 3);
+    let stall_in_turn = |cluster: &mut Cluster| {
+        for index in 0..3 {
+            cluster.apply_disk_fault(index, DriveFault::BlockReads);
+            let leader = cluster.wait_for_leader();
+            cluster.get_node(leader).request_scrub();
+            cluster.run_for(millis(800));
+            cluster.apply_disk_fault(index, DriveFault::ResumeReads);
+        }
+    };
+    (0..4).for_each(|_| stall_in_turn(&mut cluster));
+    let leader = cluster.wait_for_leader();
+    // Stalls have then hit two leaders.
+    let now = cluster.now;
+    cluster
+        .get_node(leader)
+        .transfer_leadership(now, ReplicaIndex((leader as u8 + 1) % 3))
+        .unwrap();
+    cluster.run_for(millis(100));
+    assert_eq!(run_steps(&mut cluster, 1, stall_in_turn), 0);
 }
