@@ -461,3 +461,18 @@ fn restored_cluster_adopts_a_copy_of_the_data_directory() {
     assert_eq!(mounts.run_script("cat copy/objects/*/*"), "early\n");
     assert_eq!(restored.run("fs stat /early"), mounts.cluster.run("fs stat /early"));
 }
+
+/// LOSS-68
+#[test]
+fn refused_truncation_on_a_read_only_node_keeps_the_contents() {
+    let Some(mut mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    let node_directory = mounts.path().join("node-files").display().to_string();
+    mounts.cluster.run(&format!("cluster add-client node {node_directory} --read-only"));
+    let options = mounts.format_command(&format!("--cluster {node_directory} --data-directory"));
+    let path = mounts.mounts.add_mount("node", &options).join("file");
+    fs::write(mounts.path().join("a/file"), "contents").unwrap();
+    let flags = rustix::fs::OFlags::RDONLY | rustix::fs::OFlags::TRUNC;
+    let result = rustix::fs::open(&path, flags, rustix::fs::Mode::empty());
+    assert_eq!(result.err(), Some(rustix::io::Errno::ROFS));
+    assert_eq!(fs::read_to_string(mounts.path().join("b/file")).unwrap(), "contents");
+}

@@ -238,6 +238,10 @@ impl MountState {
         setattr: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) -> Result<Option<Attributes>, DataError> {
         let Some(file) = self.get_data_file(node) else { return Ok(setattr.await?) };
+        // The kernel opens nothing for `truncate(2)`, so only `setattr` would be refused.
+        if self.get_root_client().access().is_read_only {
+            return Err(Error::ReadOnly.into());
+        }
         let state = self.clone();
         self.run_data_task(async move {
             let attributes = state.run_truncation(file.add_user(), size, setattr).await?;
