@@ -12,6 +12,7 @@ use flushline_disk::{BaseChecksum, Image};
 use flushline_history::RunDirectory;
 use flushline_protocol::ShardId;
 use flushline_store::BatchDigest;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -44,7 +45,9 @@ pub(super) fn open_base_image(
     let path = directory.base_image_path(shard);
     fs::create_dir_all(directory.image_directory())?;
     let siblings = directory.path().join("..").read_dir().into_iter().flatten().flatten();
+    // A hard link cannot cross a mountpoint, and a lookup below it waits if it is a mount of this cluster.
     let earlier = siblings
+        .filter(|entry| !is_mountpoint(&entry.path()))
         .map(|entry| RunDirectory::new(entry.path()).base_image_path(shard))
         .find_map(|other_path| {
             read_matching_description(&other_path, &recipe)
@@ -64,6 +67,12 @@ pub(super) fn open_base_image(
     };
     fs::write(get_description_path(&path), serde_json::to_vec(&description)?)?;
     Ok(base)
+}
+
+/// Sends no request to a network or FUSE filesystem at `path`.
+fn is_mountpoint(path: &Path) -> bool {
+    statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT, StatxFlags::empty())
+        .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
 fn read_matching_description(image_path: &Path, recipe: &Value) -> Option<Description> {
