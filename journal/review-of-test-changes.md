@@ -265,3 +265,24 @@ A second reader found these in the diff, and ran none of them.
 | `most_simulations_of_the_register_detect_each_of_its_mutants` names its two mutants. The tests of replica assignment and of the stable follower have moved. | As strict: the mutants, inputs and expected values are the same. |
 | HANG-98's script is no longer an expected failure. | Stricter: its steps are unchanged, and it must pass. |
 | `damage_marker` of the store's reproducers maps the whole file, and searches its allocated part. | As strict: it damages the same bytes, and still requires a match. |
+
+## A reading of all changes from `122832d0` to `8cea658c`
+
+A tester who had made none of them read the diff of `tests/`, `scenarios/`, `campaigns/`, the crates' test files and the specification, and
+compared the names of all tests. It agrees with the second readers above. These changes had no row, or no second reader.
+
+| Change | Finding |
+|---|---|
+| CRASH-1's two scripts | **Restored.** They now set an ACL of 16,000 bytes, which stays in the inode's record. With the fix removed, each makes a leader panic (ran). The import needed 13 of its 16 attempts for that. |
+| OTHER-12's script | **Restored.** The log's archive had replaced its snapshot, so 6 of 80 seeds showed the bug, and neither of its own. With an empty disk, 10 of 12 do, and three of three pass with the real limits (ran). |
+| The final scan omits the tables of the bulk load on sectors that the drive has never written. | As strict for the service: every write, lost or damaged sector and replaced disk changes the image's deltas or its base, and the manifest's entries are still compared. **Weaker** for the harness: damage to the base image on the host shows only in the one section of 32 that is decoded, or in `flushline replay`. |
+| The table of the register, which its author wrote | As strict, with two exceptions. `up-does-not-vacate-removed-machine.py` accepts that the killed command adds no shard, as the promise now does. The scripts of LOSS-10 and 34 cannot produce two placements any more, because a register decides one. Each of the eight scripts that interrupt `add-shards` or a change of settings reaches its race (ran). |
+| The three rows of the failover tests | As strict. `at_s` is now valid, and its refusal has a successor. The middle byte of a write lies in a sector that only this write covers, which the first no longer does. Exit code 3 is `inconclusive`, so it hides no violation. |
+| The promise audit accepts a pinned inode without a name. | **Weaker** than the promise: it accepted any inode at any time. Its owner was asked to bound it. |
+| Three unit tests are deleted with their structures: those of the leader's unsaved writes, of the checker's queue by LSN, and of raised versions (WRONG-19). | As strict. `versions_match_the_oracle_while_the_leadership_changes`, `each_item_is_taken_once_at_its_lsn_and_a_backlog_is_spilled` and `later_revision_prevails_over_every_decided_part_in_either_order` test their successors. |
+| `tests/filesystems.rs` uses its own mount namespace, and reads the control file in several calls. The known issues have their own page. The fixture of I/O threads passes their number instead of the cores. The checker of skewed clocks takes the uncertainty as an argument. | As strict: no input, limit or assertion changed. |
+| `replication.md` dropped "a handover in less than 3 s" for a latency well above the threshold. | The scripts of OTHER-11 still require it, and the page's table has at most 2.0 s. |
+| `protocol.md`: a transaction can fail with `Contended` after 8 s. `limits.md`: the last eighth of a client's pending operations is reserved. | New failures, both without effect. The first replaces a timeout with an unknown outcome. VERDICT-58 tracks the checker's gap. |
+| `machines.md`: a change can be lost if a machine returns from a snapshot while the others that have it are absent. | It states a limit that `122832d0` had too, without saying so. |
+| `client.md`: `fgetxattr` can miss a new ACL for 10 ms. | An exception of the new ACLs. No earlier promise covered it. |
+| `disk-model.md`: a full cache destages instead of failing writes, and more writers make `disk serve` inconclusive. | Destaging leaves only states that the rules allow. The second is stricter. |
