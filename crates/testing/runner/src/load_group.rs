@@ -12,6 +12,8 @@ const MAX_PER_CLIENT_OPS_PER_S: f64 = 15_000.0;
 /// Through relays, the clients of a process share their connections and packets.
 const MAX_RELAYED_OPS_PER_S: f64 = 30_000.0;
 const MAX_SHARED_OPS_PER_S: f64 = 80_000.0;
+/// Applies if a process must catch up after failovers, on cores that it shares with the servers.
+const MAX_FAULTED_SHARED_OPS_PER_S: f64 = 50_000.0;
 const MAX_ISOLATED_OPS_PER_S: f64 = 5000.0;
 /// Each isolated client makes a handshake with each restarted server, and a process has one thread.
 const MAX_ISOLATED_CLIENT_COUNT: u64 = 100;
@@ -76,6 +78,9 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
             let client_limit =
                 descriptor_count / (replica_count + ISOLATED_CLIENT_DESCRIPTOR_COUNT);
             (MAX_ISOLATED_OPS_PER_S, client_limit.clamp(1, MAX_ISOLATED_CLIENT_COUNT))
+        }
+        ConnectionMode::Shared if agent_count <= 1 && !campaign.faults.is_empty() => {
+            (MAX_FAULTED_SHARED_OPS_PER_S, u64::MAX)
         }
         ConnectionMode::Shared => (MAX_SHARED_OPS_PER_S, u64::MAX),
     };
