@@ -290,6 +290,11 @@ impl AppliedRange {
         Self::new(position, [&crate::codec::encode(label)[..]].into_iter())
     }
 
+    /// Returns the encodings of all labels.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.labels
+    }
+
     /// Returns `None` for an empty range.
     pub fn find_last_position(&self) -> Option<LogPosition> {
         Some(self.iterate_labels().last()?.0)

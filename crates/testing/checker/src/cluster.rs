@@ -100,9 +100,7 @@ impl Cluster {
         };
         run_round(&|executor| executor.announce_requests(horizon, uncertainty));
         let has_votes = run_round(&Executor::cast_votes);
-        let mut has_changes =
-            || run_round(&Executor::revise_votes) || run_round(&Executor::confirm_votes);
-        !has_votes || (0..MAX_VOTE_ROUNDS).any(|_| !has_changes())
+        !has_votes || (0..MAX_VOTE_ROUNDS).any(|_| !run_round(&Executor::revise_votes))
     }
 
     /// Returns whether a shard of any node has sent a message. `queue_message` runs on one thread for all shards.

@@ -152,11 +152,14 @@ impl Exchange {
         scope: Scope,
         messages: impl IntoIterator<Item = (NodeId, M)>,
     ) -> Vec<M> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        let (messages, mut groups) = (messages.into_iter(), BTreeMap::<_, Vec<_>>::new());
+        let mut received = Vec::with_capacity(messages.size_hint().0);
         for (node, message) in messages {
-            groups.entry(node).or_default().push(message);
+            match node == self.node {
+                true => received.push(message),
+                false => groups.entry(node).or_default().push(message),
+            }
         }
-        let mut received = groups.remove(&self.node).unwrap_or_default();
         let Some(link) =
             self.link.as_ref().filter(|_| self.error.get().is_none() && self.is_member(scope))
         else {

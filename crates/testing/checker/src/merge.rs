@@ -6,14 +6,8 @@ use flushline_protocol::Timestamp;
 pub(crate) type Batch<T> = Vec<(Timestamp, T)>;
 
 /// Drains `batches` by time, and items of equal time by the index of their batch.
-pub(crate) fn merge_batches<T>(batches: &mut [Batch<T>], handle_item: impl FnMut(Timestamp, T)) {
-    merge_with_prefetch(batches, |_| {}, handle_item);
-}
-
-/// Like [`merge_batches`]. Before each item, `prefetch_items` gets the rest of that item's batch.
-pub(crate) fn merge_with_prefetch<T>(
+pub(crate) fn merge_batches<T>(
     batches: &mut [Batch<T>],
-    prefetch_items: impl Fn(&[(Timestamp, T)]),
     mut handle_item: impl FnMut(Timestamp, T),
 ) {
     // Only keys are sorted, so each item moves once. The stable sort merges the ascending runs.
@@ -25,7 +19,6 @@ pub(crate) fn merge_with_prefetch<T>(
     let mut drains: Vec<_> = batches.iter_mut().map(|batch| batch.drain(..)).collect();
     for (_, index) in keys {
         let (time, item) = drains[index].next().expect("each key has an item");
-        prefetch_items(drains[index].as_slice());
         handle_item(time, item);
     }
 }

@@ -90,7 +90,7 @@ impl Routing {
         router.clients.add_operations(exchange.send_to_nodes(Scope::Lanes, states));
         router.route_window();
         let operations = router.clients.take_operations().map(|operation| {
-            (client_nodes[&operation.invocation.id.client], Message::Operation(operation.into()))
+            (client_nodes[&operation.invocation.id.client], Message::Operation(operation))
         });
         let mut outbox = Outbox::from_iter(operations);
         let nodes = exchange.list_nodes(Scope::Lanes).filter(|_| exchange.is_coordinator());

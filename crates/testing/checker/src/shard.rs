@@ -10,6 +10,7 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::audit::{
     CommittedLog, Entry, Fingerprint, ForcedStartAudit, ProvisionalSend, ResolutionAudit,
@@ -19,8 +20,8 @@ use crate::cluster::Horizon;
 use crate::execution::{
     CachedReadBatch, Executor, ReadBatch, SnapshotAudit, TransactionMessage, WatchTransition,
 };
-use crate::merge::{Batch, merge_with_prefetch};
-use crate::model::ShardState;
+use crate::merge::{Batch, merge_batches};
+use crate::model::{PREFETCH_CALL_COUNT, ShardState};
 use crate::request::{ProvisionalResult, Request};
 use crate::rule::Findings;
 use crate::scan::{ScanAudit, finish_scans};
@@ -61,20 +62,6 @@ pub(crate) enum EntryMessage {
     Retirement(RetirementEvent),
     /// The first set_quota has been invoked.
     QuotaInvoked,
-}
-
-/// Loads the boxes of the next `inputs` of one batch, and then what they point to.
-fn prefetch_inputs(inputs: &[(Timestamp, ShardInput)]) {
-    match inputs.get(3) {
-        Some((_, ShardInput::Mutation(request))) => prefetch_value(&**request),
-        Some((_, ShardInput::Provisional(_, result))) => prefetch_value(&**result),
-        Some((_, ShardInput::Completed(_, completion))) => prefetch_value(&**completion),
-        Some((_, ShardInput::Notice(notice))) => prefetch_value(&**notice),
-        _ => {}
-    }
-    if let Some((_, ShardInput::Mutation(request))) = inputs.get(1) {
-        request.provisional.iter().for_each(|reply| prefetch_value(&reply.time));
-    }
 }
 
 pub(crate) struct ShardChecker {
@@ -138,9 +125,14 @@ impl ShardChecker {
 
     pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, EntryMessage)> {
         let mut inbox = std::mem::take(&mut self.inbox);
-        merge_with_prefetch(&mut inbox, prefetch_inputs, |time, input| {
-            self.handle_input(time, input)
+        let mut group = Batch::with_capacity(PREFETCH_CALL_COUNT);
+        merge_batches(&mut inbox, |time, input| {
+            group.push((time, input));
+            if group.len() == PREFETCH_CALL_COUNT {
+                self.handle_inputs(&mut group);
+            }
         });
+        self.handle_inputs(&mut group);
         self.log.check_acknowledgements(&mut self.findings);
         self.executor.end_inputs(horizon);
         for scan in self.scans.values_mut() {
@@ -211,6 +203,36 @@ impl ShardChecker {
             checked_count: verdicts.count_checked(),
             violation_count: findings.into_iter().map(Findings::count_occurrences).sum(),
         }
+    }
+
+    /// Drains `inputs`, after it has loaded what they point to, so that the cache misses overlap.
+    fn handle_inputs(&mut self, inputs: &mut Batch<ShardInput>) {
+        let mut requests = SmallVec::<[&Request; PREFETCH_CALL_COUNT]>::new();
+        let find_request = |id| self.executor.peek_mutation(id);
+        for (_, input) in &*inputs {
+            match input {
+                ShardInput::Mutation(request) => requests.push(request),
+                ShardInput::Provisional(id, result) => {
+                    prefetch_value(&**result);
+                    requests.extend(find_request(*id));
+                }
+                ShardInput::Completed(id, completion) => {
+                    prefetch_value(&**completion);
+                    requests.extend(find_request(*id));
+                }
+                ShardInput::Saved(id, _) | ShardInput::IdAssigned(id, _) => {
+                    requests.extend(find_request(*id))
+                }
+                ShardInput::Notice(notice) => prefetch_value(&**notice),
+                ShardInput::Replica(_, ShardEvent::Applied { range, .. }) => {
+                    prefetch_value(range.as_bytes())
+                }
+                _ => {}
+            }
+        }
+        requests.iter().copied().for_each(prefetch_value);
+        requests.into_iter().filter_map(|it| it.provisional.as_deref()).for_each(prefetch_value);
+        inputs.drain(..).for_each(|(time, input)| self.handle_input(time, input));
     }
 
     fn handle_input(&mut self, time: Timestamp, input: ShardInput) {

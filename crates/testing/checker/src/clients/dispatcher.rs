@@ -9,12 +9,14 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
+use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, InodeId, LogPosition, Lsn, Operation,
     OperationKind, RequestId, Sequence, ShardId, Success, Timestamp,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::input::{ClientInput, CompletionSummary, Invocation, LaneBatch, Slot};
 use super::operation::Moment;
@@ -28,6 +30,10 @@ use crate::request::{
     HistoryVersion, ProvisionalResult, Request, get_reply_position, is_placeholder,
 };
 use crate::shard::ShardInput;
+
+/// With more pending operations, their state exceeds the CPU cache, and events are handled in groups.
+const MAX_CACHED_CALL_COUNT: usize = 2048;
+const EVENT_GROUP_SIZE: usize = 32;
 
 /// Fills a slot without a pending read.
 const NO_CALL: Call = Call {
@@ -94,6 +100,8 @@ pub(crate) struct Dispatcher {
     cached_opens: BTreeMap<RequestId, InodeId>,
     outboxes: Outboxes,
     lane_batch: LaneBatch,
+    /// Present during a backlog: the next events, whose state is then prefetched together.
+    event_group: Option<Batch<ClientEvent>>,
 }
 
 /// Indexed by shard. The last one discards the operations on shards that do not exist.
@@ -137,6 +145,10 @@ impl Dispatcher {
         durability: Durability,
         schedule_delay: Duration,
     ) {
+        if self.event_group.is_some() {
+            let event = ClientEvent::Invoked { id, call, durability, schedule_delay };
+            return self.queue_event(time, event);
+        }
         self.event_count += 1;
         match self.assign_slot(id) {
             Some(slot) => self.start_call(time, (id, slot), call, durability, schedule_delay),
@@ -146,6 +158,9 @@ impl Dispatcher {
 
     #[inline]
     pub fn add_completion(&mut self, time: Timestamp, id: RequestId, completion: Completion) {
+        if self.event_group.is_some() {
+            return self.queue_event(time, ClientEvent::Completed { id, completion });
+        }
         self.event_count += 1;
         let Some(slot) = self.slots.remove(&id) else {
             return self.lane_batch.findings.report_unmatched(id);
@@ -170,6 +185,7 @@ impl Dispatcher {
         call: Call,
         completion: Completion,
     ) {
+        self.handle_event_group();
         self.event_count += 1;
         let Some(position) = get_reply_position(&completion) else {
             return self.lane_batch.findings.report_unmatched(id);
@@ -207,6 +223,9 @@ impl Dispatcher {
     /// `event` is neither an invocation nor a completion.
     #[inline]
     pub fn add_other_event(&mut self, time: Timestamp, event: ClientEvent) {
+        if self.event_group.is_some() {
+            return self.queue_event(time, event);
+        }
         self.event_count += 1;
         let (id, is_matched) = match event {
             ClientEvent::Provisional { id, position, success } => {
@@ -222,11 +241,60 @@ impl Dispatcher {
         }
     }
 
+    #[inline]
+    fn queue_event(&mut self, time: Timestamp, event: ClientEvent) {
+        let group = self.event_group.as_mut().expect("the caller has found a group");
+        group.push((time, event));
+        if group.len() == EVENT_GROUP_SIZE {
+            self.handle_event_group();
+        }
+    }
+
+    #[inline]
+    fn handle_event_group(&mut self) {
+        let Some(mut group) = self.event_group.take_if(|group| !group.is_empty()) else { return };
+        self.prefetch_calls(&group);
+        for (time, event) in group.drain(..) {
+            match event {
+                ClientEvent::Invoked { id, call, durability, schedule_delay } => {
+                    self.add_invocation(time, id, call, durability, schedule_delay)
+                }
+                ClientEvent::Completed { id, completion } => {
+                    self.add_completion(time, id, completion)
+                }
+                event => self.add_other_event(time, event),
+            }
+        }
+        self.event_group = Some(group);
+    }
+
+    /// Loads one level of pointers after another, so that the cache misses of `events` overlap.
+    fn prefetch_calls(&self, events: &[(Timestamp, ClientEvent)]) {
+        let ids = events.iter().filter_map(|(_, event)| match event {
+            ClientEvent::Invoked { id, .. }
+            | ClientEvent::Completed { id, .. }
+            | ClientEvent::Provisional { id, .. }
+            | ClientEvent::Saved { id, .. }
+            | ClientEvent::IdAssigned { id, .. }
+            | ClientEvent::SentLate(id) => Some(id),
+            _ => None,
+        });
+        let slots: SmallVec<[_; EVENT_GROUP_SIZE]> =
+            ids.filter_map(|id| Some(self.slots.get(id)?.to_index())).collect();
+        for index in slots {
+            if matches!(self.calls[index].location, Location::Read) {
+                prefetch_value(&self.reads[index]);
+            }
+        }
+    }
+
     /// Returns the window's inputs for the lane, and adds those of the shards to `shard_batches`.
     pub fn take_window(
         &mut self,
         shard_batches: &mut Vec<(ShardId, Batch<ShardInput>)>,
     ) -> LaneBatch {
+        self.handle_event_group();
+        self.event_group = (self.calls.len() > MAX_CACHED_CALL_COUNT).then(Batch::new);
         self.window_number += 1;
         let (discarded, outboxes) =
             self.outboxes.0.split_last_mut().expect("`new` adds one outbox");

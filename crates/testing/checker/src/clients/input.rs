@@ -167,6 +167,21 @@ pub(crate) enum ClientInput {
     Stalled(Duration),
 }
 
+impl ClientInput {
+    /// Returns the slot of a frequent event of one operation.
+    #[inline]
+    pub fn get_slot(&self) -> Option<Slot> {
+        match *self {
+            Self::Invoked { slot, .. }
+            | Self::IdAssigned(slot, _)
+            | Self::SentLate(slot)
+            | Self::Provisional(slot)
+            | Self::Completed(slot, _) => Some(slot),
+            _ => None,
+        }
+    }
+}
+
 /// One window of one load process.
 #[derive(Default)]
 pub(crate) struct LaneBatch {

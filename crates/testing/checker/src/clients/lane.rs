@@ -28,8 +28,8 @@ use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{OperationCounts, Rule};
 
-/// The state that an input needs is prefetched this many inputs earlier.
-const PREFETCH_DISTANCE: usize = 8;
+/// The operation of an input is prefetched this many inputs earlier, and its session half as many.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// A load process that invokes operations this late is starved, and may cause timeouts itself.
 const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
@@ -84,7 +84,8 @@ pub(super) struct Lane {
     pub named_ids: FxHashSet<RequestId>,
     /// The slots of those that were pending before the window.
     lent_slots: FxHashMap<RequestId, Slot>,
-    pub returned_operations: Vec<PendingOperation>,
+    #[expect(clippy::vec_box, reason = "the router returns them in boxes")]
+    pub returned_operations: Vec<Box<PendingOperation>>,
     /// Those of `returned_operations` that `inputs` has yet to invoke.
     named_operations: FxHashMap<RequestId, PendingOperation>,
     pub outboxes: BTreeMap<ShardId, Batch<ShardInput>>,
@@ -144,7 +145,7 @@ impl Lane {
         }
         for (id, slot) in self.pending_ids.iter().zip((0..).map(Slot)) {
             if let Some(id) = id.filter(|id| ids.remove(id)) {
-                states.push(OperationState::Pending(self.operations[slot.to_index()]));
+                states.push(OperationState::Pending(self.operations[slot.to_index()].into()));
                 self.lent_slots.insert(id, slot);
             }
         }
@@ -154,7 +155,7 @@ impl Lane {
             {
                 *is_named = true;
                 let operation = PendingOperation::new(*invocation, Moment { number, time });
-                states.push(OperationState::Pending(operation));
+                states.push(OperationState::Pending(operation.into()));
             }
         }
         let faulted_ids = ids.drain().filter(|&id| self.faulted_mutations.contains(id));
@@ -170,8 +171,8 @@ impl Lane {
     ) {
         for operation in self.returned_operations.drain(..) {
             match self.lent_slots.remove(&operation.invocation.id) {
-                Some(slot) => self.operations[slot.to_index()] = operation,
-                None => _ = self.named_operations.insert(operation.invocation.id, operation),
+                Some(slot) => self.operations[slot.to_index()] = *operation,
+                None => _ = self.named_operations.insert(operation.invocation.id, *operation),
             }
         }
         while let Some((time, input)) = self.inputs.pop_front_if(|(time, _)| *time < end) {
@@ -188,17 +189,23 @@ impl Lane {
 
     #[inline]
     fn prefetch_state(&self) {
-        match self.inputs.get(PREFETCH_DISTANCE) {
-            Some((_, ClientInput::Invoked { invocation, .. })) => {
-                prefetch_value(&self.reply_windows[self.find_reply_window(invocation)]);
-                if invocation.is_ordered() {
-                    prefetch_value(&self.sessions[invocation.session_index as usize]);
-                }
+        let find_slot = |distance| self.inputs.get(distance)?.1.get_slot().map(Slot::to_index);
+        if let Some(index) = find_slot(PREFETCH_DISTANCE).filter(|&it| it < self.operations.len()) {
+            prefetch_value(&self.operations[index]);
+            prefetch_value(&self.pending_ids[index]);
+        }
+        let invocation = match self.inputs.get(PREFETCH_DISTANCE / 2) {
+            Some((_, ClientInput::Invoked { invocation, .. })) => invocation,
+            Some((_, ClientInput::Completed(slot, _) | ClientInput::Provisional(slot)))
+                if let Some(operation) = self.operations.get(slot.to_index()) =>
+            {
+                &operation.invocation
             }
-            Some((_, ClientInput::Completed(slot, _) | ClientInput::Provisional(slot))) => {
-                self.operations.get(slot.to_index()).into_iter().for_each(prefetch_value)
-            }
-            _ => {}
+            _ => return,
+        };
+        prefetch_value(&self.reply_windows[self.find_reply_window(invocation)]);
+        if invocation.is_ordered() {
+            prefetch_value(&self.sessions[invocation.session_index as usize]);
         }
     }
 

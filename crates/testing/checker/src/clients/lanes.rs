@@ -21,9 +21,9 @@ const MAX_GROUP_COUNT: u32 = 64;
 
 /// What a lane knows of an operation that a server's event names.
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are pending")]
 pub(crate) enum OperationState {
-    Pending(PendingOperation),
+    /// Boxed on the thread of its lane, so that the router moves only a pointer.
+    Pending(Box<PendingOperation>),
     /// A completed mutation that needed a faulted shard.
     Faulted(RequestId),
 }
@@ -142,7 +142,7 @@ impl Lanes {
     /// Takes back an operation of [`Self::start_window`], with what the servers' events added.
     pub fn update_operation(&mut self, operation: Box<PendingOperation>) {
         let index = self.process_lanes[&operation.invocation.process_index];
-        self.get_lane(index).returned_operations.push(*operation);
+        self.get_lane(index).returned_operations.push(operation);
     }
 
     /// Handles the window's events, each under the faults of its time.

@@ -63,7 +63,7 @@ pub(crate) struct Eviction {
 #[derive(Default)]
 pub(crate) struct Clients {
     /// Those that the servers' events of this window name.
-    operations: FxHashMap<RequestId, PendingOperation>,
+    operations: FxHashMap<RequestId, Box<PendingOperation>>,
     faulted_mutations: FxHashSet<RequestId>,
     router_events: Batch<Event>,
     lane_events: Vec<Batch<Event>>,
@@ -113,7 +113,7 @@ impl Clients {
     }
 
     /// Yields the operations that the servers' events may have changed.
-    pub fn take_operations(&mut self) -> impl Iterator<Item = PendingOperation> {
+    pub fn take_operations(&mut self) -> impl Iterator<Item = Box<PendingOperation>> {
         self.faulted_mutations.clear();
         self.operations.drain().map(|(_, operation)| operation)
     }

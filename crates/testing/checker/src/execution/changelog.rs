@@ -14,7 +14,7 @@ use super::transactions::guess::get_result;
 use super::transactions::votes::Vote;
 use crate::Rule;
 use crate::audit::Entry;
-use crate::model::{CompactInode, Effect, Overlay, ShardState, StateView};
+use crate::model::{CompactInode, Effect, OverlayChanges, ShardState, StateView};
 use crate::request::Request;
 
 /// For a consumer that is further behind, only the later entries are compared.
@@ -185,8 +185,9 @@ impl ChangelogAudit {
             ExpectedEntry { position: entry.position.into(), summary, xattrs: Vec::new() };
         let is_handle_call =
             matches!(request.call.operation.kind(), OperationKind::Open | OperationKind::Close);
-        let mut next_state = Overlay::new(state, effects.len());
-        effects.iter().for_each(|effect| next_state.apply_effect(effect));
+        let mut changes = OverlayChanges::new(effects.len());
+        effects.iter().for_each(|effect| changes.apply_effect(state, entry.position.lsn, effect));
+        let next_state = changes.view_all(state);
         for effect in effects.iter().chain(foreign.effects) {
             let is_own = effect.shard() == state.shard;
             match *effect {

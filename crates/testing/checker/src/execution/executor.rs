@@ -247,6 +247,12 @@ impl Executor {
         self.log.entries.push_back(entry);
     }
 
+    /// Returns the unexecuted mutation `id`, unless it is spilled.
+    #[inline]
+    pub fn peek_mutation(&self, id: RequestId) -> Option<&Request> {
+        self.mutations.unexecuted.get(&id).map(Box::as_ref)
+    }
+
     pub fn find_request(&mut self, id: RequestId) -> Option<&Request> {
         self.mutations.load_request(id);
         self.mutations.unexecuted.get(&id).map(Box::as_ref).or_else(|| self.reads.find_read(id))

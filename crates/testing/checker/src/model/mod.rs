@@ -15,6 +15,7 @@ mod evaluation;
 mod file_locks;
 mod import;
 mod name_index;
+mod overlay;
 mod pages;
 mod prefetch;
 mod projects;
@@ -36,13 +37,14 @@ pub(crate) use self::acls::iterate_acls;
 pub(crate) use self::compact_inode::CompactInode;
 pub(crate) use self::digest::{StateDigest, count_contents, count_names};
 pub(crate) use self::evaluation::{ForeignShard, SETGID, evaluate_call};
+pub(crate) use self::overlay::OverlayChanges;
 pub(crate) use self::pages::visit_changed_entries;
 pub(crate) use self::prefetch::{PREFETCH_CALL_COUNT, prefetch_allocations};
 pub(crate) use self::restored::RestoredChange;
 pub(crate) use self::state::{Replaced, ShardState};
 pub(crate) use self::stripes::{is_stripe, merge_stripe_results};
 use self::times::CallTime;
-pub(crate) use self::view::{Excerpt, Overlay, StateView};
+pub(crate) use self::view::{Excerpt, StateView};
 
 /// A unit of dependency and conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -1,13 +1,12 @@
-//! What an evaluation can read: a shard's state, tentative changes on it, or an excerpt of it.
+//! What an evaluation can read: a shard's state, or an excerpt of it.
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 
 use flushline_history::EntryVisitor;
 use flushline_protocol::{Attributes, Child, HeldFileLock, InodeId, Name, RequestId, ShardId};
-use rustc_hash::FxHashMap;
 
-use super::{CompactInode, Effect, EntryHash, EntryKey, ShardState};
+use super::{CompactInode, Effect, EntryKey, ShardState};
 
 pub(crate) trait StateView {
     fn get_shard(&self) -> ShardId;
@@ -102,83 +101,6 @@ impl StateView for ShardState {
 
     fn get_locks(&self, inode: InodeId) -> &[HeldFileLock] {
         self.locks.get(&inode).map_or(&[], Vec::as_slice)
-    }
-}
-
-/// Changes that leave the state below them as it is.
-pub(crate) struct Overlay<'a> {
-    state: &'a ShardState,
-    inodes: FxHashMap<InodeId, Option<CompactInode>>,
-    entries: FxHashMap<EntryHash, Option<Child>>,
-    parents: FxHashMap<InodeId, Option<InodeId>>,
-    handles: FxHashMap<(InodeId, RequestId), bool>,
-    pub next_number: u64,
-}
-
-impl<'a> Overlay<'a> {
-    /// It has room for about `mutation_count` mutations.
-    pub fn new(state: &'a ShardState, mutation_count: usize) -> Self {
-        let inodes = FxHashMap::with_capacity_and_hasher(mutation_count, Default::default());
-        let entries = FxHashMap::with_capacity_and_hasher(mutation_count, Default::default());
-        let (parents, handles) = Default::default();
-        Self { state, inodes, entries, parents, handles, next_number: state.next_number }
-    }
-
-    pub fn apply_effect(&mut self, effect: &Effect) {
-        match *effect {
-            Effect::SetEntry { parent, ref name, child } => {
-                self.entries.insert(EntryKey::new(parent, name).to_hash(), child);
-            }
-            Effect::SetInode { id, ref inode } => _ = self.inodes.insert(id, inode.clone()),
-            Effect::UpdateContents { directory, .. } => {
-                let slot = self.inodes.entry(directory);
-                if let Some(inode) = slot.or_insert_with(|| self.state.get_compact_inode(directory))
-                {
-                    inode.update_contents(effect);
-                }
-            }
-            Effect::SetParent { directory, parent } => _ = self.parents.insert(directory, parent),
-            Effect::SetHandle { inode, handle, is_open } => {
-                self.handles.insert((inode, handle), is_open);
-            }
-            Effect::SetNextNumber { number, .. } => self.next_number = number,
-            Effect::SetLocks { .. } => {}
-        }
-    }
-}
-
-impl StateView for Overlay<'_> {
-    fn get_shard(&self) -> ShardId {
-        self.state.shard
-    }
-
-    fn get_inode(&self, id: InodeId) -> Option<CompactInode> {
-        self.inodes.get(&id).cloned().unwrap_or_else(|| self.state.get_compact_inode(id))
-    }
-
-    fn get_project(&self, id: InodeId) -> Option<InodeId> {
-        match self.inodes.get(&id) {
-            Some(inode) => inode.as_ref()?.get_project(),
-            None => self.state.get_project(id),
-        }
-    }
-
-    fn get_entry(&self, key: EntryKey) -> Option<Child> {
-        let changed = self.entries.get(&key.to_hash()).copied();
-        changed.unwrap_or_else(|| self.state.find_child(key))
-    }
-
-    fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
-        self.parents.get(&directory).copied().unwrap_or_else(|| self.state.get_parent(directory))
-    }
-
-    fn get_next_number(&self) -> u64 {
-        self.next_number
-    }
-
-    fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool {
-        let changed = self.handles.get(&(inode, handle)).copied();
-        changed.unwrap_or_else(|| self.state.has_handle(inode, handle))
     }
 }
 

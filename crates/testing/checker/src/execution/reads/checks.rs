@@ -51,7 +51,7 @@ impl Executor {
         self.cached_reads.keep_unchecked(cached);
         chunks.retain(|chunk| !chunk.requests.is_empty());
         self.reads.queued = chunks;
-        self.conflicts.end_window();
+        self.conflicts.end_window(workers);
         let lowest_position = self.reads.bounds.find_bound(self.reads.earliest_invocation).position;
         self.model.discard_past(lowest_position.lsn, workers);
     }

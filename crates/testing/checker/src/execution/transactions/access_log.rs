@@ -67,8 +67,13 @@ impl AccessLog {
     }
 
     /// Drops the chunks that precede `lsn`, and spills those that have waited long.
-    pub fn discard_before(&mut self, lsn: Lsn) {
-        self.hot.retain(|chunk| chunk.lsn >= lsn);
+    pub fn discard_before(&mut self, lsn: Lsn, workers: &Workers) {
+        if self.hot.iter().any(|chunk| chunk.lsn < lsn) {
+            let (discarded, kept): (Vec<_>, Vec<_>) =
+                self.hot.drain(..).partition(|chunk| chunk.lsn < lsn);
+            self.hot = kept.into();
+            workers.drop_in_background(discarded);
+        }
         self.cold_rows.retain(|row| row.0 >= lsn);
         if self.cold_rows.is_empty() && self.cold.has_database() {
             self.cold = ColdTable::new(self.cold.context.clone());

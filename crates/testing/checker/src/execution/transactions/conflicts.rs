@@ -197,10 +197,10 @@ impl ConflictAudit {
     }
 
     /// Call it after the reads of each window.
-    pub fn end_window(&mut self) {
+    pub fn end_window(&mut self, workers: &Workers) {
         let results = std::mem::take(&mut self.results);
         self.merge_results(results);
-        self.log
-            .discard_before(self.unevaluated_prepares.first().copied().unwrap_or(Lsn(u64::MAX)));
+        let first_prepare = self.unevaluated_prepares.first().copied();
+        self.log.discard_before(first_prepare.unwrap_or(Lsn(u64::MAX)), workers);
     }
 }

@@ -27,7 +27,8 @@ use crate::execution::Executor;
 use crate::execution::executor::{build_pin, build_reclaim, is_overdue};
 use crate::execution::results::{Mismatch, can_add_bytes};
 use crate::model::{
-    EntryKey, Excerpt, Footprint, Overlay, PREFETCH_CALL_COUNT, StateView, evaluate_call,
+    Effect, EntryKey, Excerpt, Footprint, OverlayChanges, PREFETCH_CALL_COUNT, StateView,
+    evaluate_call,
 };
 use crate::request::Request;
 use crate::workers::Workers;
@@ -47,9 +48,8 @@ pub(crate) struct Lookahead {
     voted: FxHashSet<Lsn>,
     /// The transactions whose effects or order may differ from those of the latest pass.
     changed: FxHashSet<Lsn>,
-    /// Whether a vote has gained records since the latest pass. They come from the model, so they
-    /// lack the window's changes.
-    has_extended_votes: bool,
+    /// What the latest pass applied. A vote gets further records from it without another pass.
+    overlay: OverlayChanges,
     blocked_window_count: u32,
 }
 
@@ -111,7 +111,7 @@ impl Executor {
     /// Repeats the pass if the votes that arrived since, or failed to, change this shard's effects.
     /// Otherwise it only adds the records that they lead to.
     pub fn revise_votes(&mut self) -> Outbox {
-        let Lookahead { transactions, changed, has_extended_votes, .. } = &mut self.lookahead;
+        let Lookahead { transactions, changed, overlay, .. } = &mut self.lookahead;
         let (mut footprint, mut extensions) = (Footprint::default(), Vec::new());
         let changed = changed.drain().filter_map(|lsn| Some((lsn, &**transactions.get(&lsn)?)));
         let changed = Vec::from_iter(changed);
@@ -121,7 +121,8 @@ impl Executor {
                 prefetch_transactions(next.map(|(_, transaction)| *transaction));
             }
             let Some(vote) = &it.own_vote else { continue };
-            let local = vote.to_excerpt().with_source(&self.model.state);
+            let source = overlay.view_before(&self.model.state, lsn);
+            let local = vote.to_excerpt().with_source(&source);
             it.predict_effects(&local, vote, &mut footprint);
             if it.orders.is_some_and(|[before, after]| {
                 !it.has_all_votes()
@@ -134,7 +135,10 @@ impl Executor {
                 local.has_miss().then(|| (lsn, Vote { values: local.into_values(), ..*vote })),
             );
         }
-        *has_extended_votes |= !extensions.is_empty();
+        // The pass retracts the votes, since they may lack a record that the model could not read.
+        if !extensions.is_empty() && self.model.state.get_spill_context().has_error() {
+            return self.run_pass(false);
+        }
         let mut outbox = Outbox::new();
         for (lsn, vote) in extensions {
             transactions
@@ -144,18 +148,11 @@ impl Executor {
         outbox
     }
 
-    /// Call it when no shard revises a vote any more. If no shard sends a message either, the votes
-    /// have reached their fixed point.
-    pub fn confirm_votes(&mut self) -> Outbox {
-        if self.lookahead.has_extended_votes { self.run_pass(false) } else { Outbox::new() }
-    }
-
     fn run_pass(&mut self, assumes_votes: bool) -> Outbox {
         if self.verdicts.is_stopped || self.lookahead.transactions.is_empty() {
             return Outbox::new();
         }
         let mut lookahead = std::mem::take(&mut self.lookahead);
-        lookahead.has_extended_votes = false;
         let mut previous = std::mem::take(&mut lookahead.voted);
         let mut ready_count =
             self.log.entries.partition_point(|entry| entry.position.lsn <= self.log.limit);
@@ -163,11 +160,11 @@ impl Executor {
         if lookahead.blocked_window_count >= MAX_BLOCKED_WINDOWS && !is_last_window {
             ready_count = ready_count.min(1);
         }
+        lookahead.overlay = OverlayChanges::new(ready_count);
         let mut pass = Pass {
             executor: self,
             lookahead: &mut lookahead,
             assumes_votes,
-            overlay: Overlay::new(&self.model.state, ready_count),
             order: Order::default(),
             prepares: FxHashMap::default(),
             footprint: Footprint::default(),
@@ -193,6 +190,7 @@ impl Executor {
     /// Executes as far as the votes allow. Call it once they have reached their fixed point.
     pub fn execute_window(&mut self, workers: &Workers) {
         let start = self.log.executed.lsn;
+        self.lookahead.overlay = OverlayChanges::default();
         self.commit_open_prepares(workers);
         self.execute_entries();
         self.audit_entries(workers);
@@ -220,7 +218,6 @@ struct Pass<'a> {
     executor: &'a Executor,
     lookahead: &'a mut Lookahead,
     assumes_votes: bool,
-    overlay: Overlay<'a>,
     order: Order,
     /// The open prepares.
     prepares: FxHashMap<TransactionId, Lsn>,
@@ -282,7 +279,10 @@ impl Pass<'_> {
             }
             EntryLabel::InodePinned(inode) => self.evaluate_mutation(&build_pin(entry, inode)),
             EntryLabel::IdsSkipped(count) => {
-                self.overlay.next_number += count;
+                let (state, overlay) = (&model.state, &mut self.lookahead.overlay);
+                let number = overlay.view_all(state).get_next_number() + count;
+                let effect = Effect::SetNextNumber { shard: state.shard, number };
+                overlay.apply_effect(state, entry.position.lsn, &effect);
                 return Some(());
             }
             EntryLabel::Prepared { transaction, .. } => {
@@ -292,27 +292,30 @@ impl Pass<'_> {
             }
             EntryLabel::Decided { is_executed: true, .. } => {
                 self.cast_vote(entry);
-                return self.apply_transaction(entry.position.lsn);
+                return self.apply_transaction(entry, entry.position.lsn);
             }
             EntryLabel::Resolved { transaction, is_executed: true } => {
                 let lsn = self.prepares.remove(&transaction)?;
                 let prepare = prepares.get(&transaction).filter(|prepare| prepare.get_lsn() == lsn);
                 let Some(commit) = prepare.and_then(|prepare| prepare.commit.as_ref()) else {
-                    return self.apply_transaction(lsn);
+                    return self.apply_transaction(entry, lsn);
                 };
                 self.order_after(commit.latest_invocation.0, commit.latest_invocation.1);
                 self.footprint.effects.clone_from(&commit.footprint.effects);
             }
             _ => return Some(()),
         }
-        self.footprint.effects.iter().for_each(|effect| self.overlay.apply_effect(effect));
+        for effect in &self.footprint.effects {
+            self.lookahead.overlay.apply_effect(&model.state, entry.position.lsn, effect);
+        }
         Some(())
     }
 
     /// A call that needs another shard has no effects. The overlay may still lack those of a
     /// transaction, so only re-execution can judge that.
     fn evaluate_mutation(&mut self, request: &Request) {
-        if evaluate_call(&[&self.overlay], request, &mut self.footprint).is_err() {
+        let overlay = self.lookahead.overlay.view_all(&self.executor.model.state);
+        if evaluate_call(&[&overlay], request, &mut self.footprint).is_err() {
             self.footprint.effects.clear();
         }
     }
@@ -336,7 +339,8 @@ impl Pass<'_> {
                 .copied()
                 .filter(|_| matches!(entry.label, EntryLabel::Decided { .. })),
         };
-        let local = Excerpt::from_values(vote.shard, &[]).with_source(&self.overlay);
+        let overlay = self.lookahead.overlay.view_all(&model.state);
+        let local = Excerpt::from_values(vote.shard, &[]).with_source(&overlay);
         if let Some(request) = &transaction.request {
             read_named_records(&request.call.operation, &local);
         }
@@ -347,8 +351,9 @@ impl Pass<'_> {
         self.lookahead.voted.insert(lsn);
     }
 
-    fn apply_transaction(&mut self, lsn: Lsn) -> Option<()> {
-        let Lookahead { transactions, voted, changed, .. } = &mut *self.lookahead;
+    /// `entry` applies the transaction that this shard has prepared or decided at `lsn`.
+    fn apply_transaction(&mut self, entry: &Entry, lsn: Lsn) -> Option<()> {
+        let Lookahead { transactions, voted, changed, overlay, .. } = &mut *self.lookahead;
         let transaction = transactions.get_mut(&lsn).filter(|_| voted.contains(&lsn))?;
         if !transaction.has_all_votes() {
             if !self.assumes_votes {
@@ -358,7 +363,9 @@ impl Pass<'_> {
         }
         let joined = transaction.join_votes(self.order);
         transaction.orders = Some([std::mem::replace(&mut self.order, joined), joined]);
-        transaction.effects.iter().for_each(|effect| self.overlay.apply_effect(effect));
+        for effect in &transaction.effects {
+            overlay.apply_effect(&self.executor.model.state, entry.position.lsn, effect);
+        }
         let (invoked, id) =
             transaction.request.as_ref().map(|request| (request.invoked, request.id))?;
         self.order_after(invoked, id);
