@@ -169,7 +169,7 @@ const ASSIGNMENT_HINTS: [(Errno, &str); 2] = [
         Errno::EDQUOT,
         "the files exceed the quota of their new project; raise that and repeat this command",
     ),
-    (Errno::ENOSPC, "a shard is full, or a file has no space for another extended attribute"),
+    (Errno::ENOSPC, "a shard is full; free some space and repeat this command"),
 ];
 
 impl Command {

@@ -182,6 +182,10 @@ fn project_is_inherited_and_keeps_its_inodes() {
             (json!({"op": "create", "path": "/p/inner/file"}), "ok"),
             (json!({"op": "symlink", "path": "/p/symlink", "target": "inner"}), "ok"),
             (json!({"op": "create", "path": "/outside"}), "ok"),
+            (
+                json!({"op": "setxattr", "path": "/p/inner/file", "name": "user.a", "value": "x".repeat(16_378)}),
+                "ok",
+            ),
         ],
     );
     cluster.run("quota set --project /p/inner");

@@ -31,6 +31,7 @@ expect_edquot(os.mkdir, "b/project/fourth")
 os.write(descriptor, b"x" * 85)
 expect_edquot(os.fsync, descriptor)
 expect_edquot(os.write, descriptor, b"x")
+os.close(os.open("a/project/large", os.O_RDONLY))
 assert os.stat("b/project/large").st_size == 0
 os.ftruncate(descriptor, 80)
 os.pwrite(descriptor, b"last", 80)

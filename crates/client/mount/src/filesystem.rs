@@ -589,7 +589,7 @@ impl fuser::Filesystem for Filesystem {
         &self,
         request: &Request,
         node: INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
@@ -599,7 +599,7 @@ impl fuser::Filesystem for Filesystem {
         let state = self.state.clone();
         let task = async move {
             // A close releases its locks even if it fails.
-            let result = state.report_size(node).await;
+            let result = state.report_before_close(node, handle).await;
             let release_result = state.release_process_locks(node, owner).await;
             result.map(|()| release_result)
         };

@@ -101,7 +101,10 @@ impl<V: View> Context<'_, V> {
             true => require(mode != XattrMode::Create, Errno::EEXIST)?,
             false => require(mode != XattrMode::Replace, Errno::ENODATA)?,
         }
-        require(count_stored_xattr_bytes(&whole.inode) <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
+        // Otherwise the owner of one file could keep its tree from becoming a project.
+        let has_space =
+            name == PROJECT_XATTR || count_stored_xattr_bytes(&whole.inode) <= MAX_XATTR_BYTES;
+        require(has_space, Errno::ENOSPC)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
     }
 

@@ -74,6 +74,7 @@ pub(crate) struct DataUser {
     pub(super) opened_ctime: Option<FileTime>,
     /// Whether the descriptor has `FOPEN_DIRECT_IO`.
     pub(super) is_direct: bool,
+    pub(super) is_read_only: bool,
 }
 
 impl Drop for DataUser {
@@ -104,7 +105,12 @@ impl DataFile {
 
     pub(super) fn add_user(self: &Arc<Self>) -> DataUser {
         self.lock_state().user_count += 1;
-        DataUser { file: Arc::clone(self), opened_ctime: None, is_direct: false }
+        DataUser {
+            file: Arc::clone(self),
+            opened_ctime: None,
+            is_direct: false,
+            is_read_only: false,
+        }
     }
 
     /// Opens the object again, which makes a network filesystem revalidate its cache.

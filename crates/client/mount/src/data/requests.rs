@@ -102,6 +102,7 @@ impl MountState {
         // Only the object knows the offset of an append, so the kernel must not cache it.
         let is_direct = flags.0 & libc::O_APPEND != 0;
         (user.opened_ctime, user.is_direct) = (ctime, is_direct);
+        user.is_read_only = flags.0 & libc::O_ACCMODE == libc::O_RDONLY;
         self.lock_tables().data_users.insert(handle, user);
         let mut open_flags = FopenFlags::empty();
         open_flags.set(FopenFlags::FOPEN_DIRECT_IO, is_direct);
@@ -379,6 +380,24 @@ impl MountState {
             self.find_data_file(node).filter(|file| file.lock_state().has_unreported_writes());
         let (Some(file), state) = (file, self.clone()) else { return Ok(()) };
         self.run_data_task(async move { state.report_writes(&file).await }).await
+    }
+
+    /// Like [`Self::report_size`], for a close of `handle`. A quota fails only that of a writer.
+    pub async fn report_before_close(
+        &self,
+        node: INodeNo,
+        handle: FileHandle,
+    ) -> Result<(), DataError> {
+        let is_read_only =
+            self.lock_tables().data_users.get(&handle).is_some_and(|user| user.is_read_only);
+        match self.report_size(node).await {
+            Err(DataError::Service(Error::Errno(flushline_client::Errno::EDQUOT)))
+                if is_read_only =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     pub fn serve_fsync(&self, request: &Request, node: INodeNo, reply: ReplyEmpty) {

@@ -162,7 +162,10 @@ impl Evaluation<'_> {
         let previous = inode.xattrs.insert(name.clone(), value.clone());
         require_condition(mode != XattrMode::Create || previous.is_none(), EEXIST)?;
         require_condition(mode != XattrMode::Replace || previous.is_some(), ENODATA)?;
-        require_condition(count_xattr_bytes(&inode) <= MAX_XATTR_BYTES, ENOSPC)?;
+        require_condition(
+            name == PROJECT_XATTR || count_xattr_bytes(&inode) <= MAX_XATTR_BYTES,
+            ENOSPC,
+        )?;
         self.merge_stripes(&mut inode.attributes)?;
         self.touch_inode(inode)
     }
