@@ -286,3 +286,14 @@ compared the names of all tests. It agrees with the second readers above. These 
 | `machines.md`: a change can be lost if a machine returns from a snapshot while the others that have it are absent. | It states a limit that `122832d0` had too, without saying so. |
 | `client.md`: `fgetxattr` can miss a new ACL for 10 ms. | An exception of the new ACLs. No earlier promise covered it. |
 | `disk-model.md`: a full cache destages instead of failing writes, and more writers make `disk serve` inconclusive. | Destaging leaves only states that the rules allow. The second is stricter. |
+
+## That tester's own changes
+
+The audit's owner read these diffs, and ran none of the scripts.
+
+| Change | Finding |
+|---|---|
+| CRASH-1's two scripts set an ACL instead of a `user.` attribute. | As strict: only the attribute differs, and it has 15,996 bytes instead of 16,000. |
+| OTHER-12's script erases the follower's disk, and has the seeds 1 to 3 instead of 3 and 2. | As strict for the stalled transfer: its limits and verdict are unchanged. It no longer needs a full log to end a first transfer, so a fix of only that case would not make it pass. |
+| The scripts of LOSS-42 and OTHER-73 are no longer expected failures. | Stricter: their steps are unchanged, and the second has one more case. |
+| The model demands the owner for a `user.` attribute of a sticky directory (WRONG-81), exempts an import of one entry from `E2BIG` (OTHER-73), and `system.project` from the 16 KiB. | Each equals its changed sentence of the specification. The second has no history version, so an earlier run in which one entry gave `E2BIG` would now get `wrong-result`. That needs ACLs, which no release had. |
