@@ -7,6 +7,7 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -35,6 +36,7 @@ use crate::file_locks::LockRequest;
 use crate::internal::aliases::{PROBE_FILE, get_internal_attributes};
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
+use crate::receivers::Receivers;
 use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};
 
@@ -47,6 +49,7 @@ const ESTIMATED_BYTES_PER_INODE: u64 = 128;
 
 pub struct Filesystem {
     pub(crate) state: MountState,
+    receivers: Arc<Receivers>,
     /// Sends replies under load, and runs the timers.
     runtime: Runtime,
 }
@@ -57,6 +60,7 @@ impl Filesystem {
         mountpoint: &Path,
         options: MountOptions,
         thread_count: usize,
+        receivers: Arc<Receivers>,
     ) -> io::Result<Self> {
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.div_ceil(4))
@@ -69,7 +73,7 @@ impl Filesystem {
         {
             runtime.spawn(state.clone().collect_freed_objects(directory));
         }
-        Ok(Self { state, runtime })
+        Ok(Self { state, receivers, runtime })
     }
 
     fn get_client(&self, request: &Request) -> Result<Client, Error> {
@@ -218,6 +222,7 @@ impl fuser::Filesystem for Filesystem {
             reply,
             async move { state.lookup_entry(caller, location?).await },
         );
+        self.receivers.wait_for_turn();
     }
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
@@ -228,6 +233,7 @@ impl fuser::Filesystem for Filesystem {
             Ok(attributes.inspect(|attributes| state.begin_acl_check(thread, uid, attributes)))
         };
         self.spawn_attributes(request, reply, operation);
+        self.receivers.wait_for_turn();
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
@@ -290,6 +296,7 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Inode, reply, operation, |reply, target| {
             reply.data(&target)
         });
+        self.receivers.wait_for_turn();
     }
 
     fn mknod(
@@ -482,6 +489,7 @@ impl fuser::Filesystem for Filesystem {
             drop(data_user);
             reply.opened(handle, flags);
         });
+        self.receivers.wait_for_turn();
     }
 
     /// Without a data directory, every file is one hole.
@@ -497,6 +505,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyData,
     ) {
         if self.has_data() {
+            self.receivers.release_threads();
             return self.state.serve_read(request, node, offset, length as usize, reply);
         }
         let operation = self.state.clone().fetch_size(node);
@@ -537,6 +546,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyWrite,
     ) {
         if self.has_data() {
+            self.receivers.release_threads();
             return self.state.serve_write(
                 request,
                 node,
@@ -563,6 +573,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         if self.has_data() {
+            self.receivers.release_threads();
             return self.state.serve_fallocate(request, node, offset, length, mode, reply);
         }
         reply.error(fuser::Errno::ENOSYS);
@@ -627,6 +638,7 @@ impl fuser::Filesystem for Filesystem {
             (self.state.remove_handle(handle), data_user),
             reply,
         );
+        self.receivers.wait_for_turn();
     }
 
     /// Every mutation was saved before it returned.
@@ -645,6 +657,7 @@ impl fuser::Filesystem for Filesystem {
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             reply.opened(handle, FopenFlags::empty());
         });
+        self.receivers.wait_for_turn();
     }
 
     fn readdir(
@@ -667,6 +680,7 @@ impl fuser::Filesystem for Filesystem {
                 reply.ok();
             },
         );
+        self.receivers.wait_for_turn();
     }
 
     fn releasedir(
@@ -759,6 +773,7 @@ impl fuser::Filesystem for Filesystem {
             }
         };
         self.spawn_xattr(request, reply, capacity, operation);
+        self.receivers.wait_for_turn();
     }
 
     fn listxattr(&self, request: &Request, node: INodeNo, capacity: u32, reply: ReplyXattr) {
@@ -776,6 +791,7 @@ impl fuser::Filesystem for Filesystem {
             }
             Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
         });
+        self.receivers.wait_for_turn();
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {

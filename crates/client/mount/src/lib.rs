@@ -13,6 +13,7 @@ mod internal;
 mod kernel;
 mod mountpoint;
 mod operations;
+mod receivers;
 mod requests;
 mod state;
 
@@ -29,6 +30,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use self::data::{CollectedObjects, Collector, DataDirectory, DataDirectoryError, DataError};
 pub use self::filesystem::Filesystem;
 pub use self::mountpoint::Mountpoint;
+use self::receivers::Receivers;
 
 const MIN_THREAD_COUNT: usize = 4;
 const MAX_THREAD_COUNT: usize = 16;
@@ -75,9 +77,12 @@ pub fn mount_namespace(
     let client = client.with_durability(flushline_client::Durability::Sync);
     client.prefetch_ids();
     let mountpoint = mountpoint.canonicalize()?;
-    let filesystem = Filesystem::new(client, &mountpoint, options, thread_count)?;
+    let receivers = Arc::new(Receivers::new(thread_count, core_count));
+    let filesystem =
+        Filesystem::new(client, &mountpoint, options, thread_count, Arc::clone(&receivers))?;
     let state = filesystem.state.clone();
     let session = Session::new(filesystem, &mountpoint, &config)?;
+    receivers.attach_device(session.as_fd().try_clone_to_owned()?);
     state.attach_session(
         session.notifier(),
         Mountpoint::read_current(mountpoint)?,

@@ -35,7 +35,7 @@ pub fn read_core_times(cores: &CpuSet) -> Option<CoreTimes> {
 }
 
 #[derive(Default)]
-pub(crate) struct IdleMonitor {
+pub struct IdleMonitor {
     /// The time and the total of the previous measurement.
     previous: Option<(Timestamp, Duration)>,
     idle_fraction: f64,

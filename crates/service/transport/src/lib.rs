@@ -32,7 +32,7 @@ pub use datagram::{
 pub use endpoint::{ClientBudget, DetachedConnection, Endpoint, Event, Waker};
 pub use frame::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
 pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
-pub use idle_time::{CoreTimes, read_core_times};
+pub use idle_time::{CoreTimes, IdleMonitor, read_core_times};
 pub use run_queue::{BatchInterval, read_run_queue_time};
 pub use secret_files::Rotation;
 pub use secrets::{Credentials, Secrets, TlsIdentity, Token};
