@@ -57,8 +57,8 @@ calls took 1.4 ms there.
 | `cp -a --attributes-only`, s | 8.2 | 8.6 | 14.2 | 9.1 |
 | First `ls -lR`, s | 2.82 | 2.76 | 2.81 | 2.59 |
 
-- **Polling failed.** In `ed282d27`, one thread polled the device for 100 µs after a reply, and the others stayed parked until there was a backlog. It gained nothing, and is removed. The caller's
-  own wakeup on an idle core remains, and a bare filesystem is hardly faster with one polling thread than with 16 sleeping ones.
+- **Polling failed.** In `ed282d27`, one thread polled the device for 100 µs after a reply, and the others stayed parked until there was a backlog. It gained nothing, and was removed. A
+  [later attempt](#one-polling-thread) found the cause.
 - **Other thread counts failed.** That `stat` took 737, 666, 802 and 754 µs with 8, 16, 32 and 64 threads.
 - **The first `ls -lR` after a copy refreshed every file.** The mount took the copy's own change of the mode for one that a late reply could hide, and made two internal `fstat` calls. A sole reader
   has applied all its earlier replies, so its own change needs none. Our first fix covered only `setattr` and gained nothing, because `cp` sets the mode through an ACL. With `setxattr` too, the FUSE replies fell from 44,140 to
@@ -73,6 +73,32 @@ removals per second, as medians of three alternating runs.
 | Private, 4 | 997, 7,626, 1,127 | 1,434, 3,740, 1,265 |
 | Shared, 1 | 615, 9,710, 619 | 1,077, 2,752, 991 |
 | Shared, 4 | 508, 5,519, 512 | 925, 3,978, 870 |
+
+## One polling thread
+
+The first attempt at polling, above, never reached one reader. A thread was parked only after a request that it had received while another was polling, and the poller usually won that race. So the others slept in `read`,
+and the kernel woke one of them in vain for each request. A trial build then served a mount with a fixed number of threads, on 32 idle cores. The cells are the three runs.
+
+| Threads | `stat` of nine components, µs | First `ls -lR`, s |
+|---|---|---|
+| 16 | 764, 738, 730 | 1.64, 1.53, 1.53 |
+| 2 | 1,467, 1,534, 902 | 2.19, 2.30, 2.43 |
+| 1 | 1,622, 1,710, 1,865 | 2.95, 3.33, 3.22 |
+| **1 that polls for 100 µs** | 435, 534, 601 | 1.39, 1.32, 1.53 |
+| 1, pinned to one core together with the caller | 244, 201, 197 | 0.54, 0.57, 0.48 |
+
+The last row is out of reach. The scheduler moves a woken caller to an idle core, unless the replying thread has the policy `SCHED_IDLE`, and such a thread could starve while it holds the mount's lock.
+FUSE over io_uring has that effect, but the kernel disables it by default.
+
+So a thread that finds no request now parks unless it is the last active one, which polls. A lasting backlog releases the others one at a time. All return before a read or write of file data, and after 4 ms without
+progress. Nothing is parked or polled with fewer than two idle cores, because the poller would then take a caller's time.
+
+With a release after 4 queued requests in a row, parallel callers made these `stat` calls per second. Few callers kept parking and releasing a second thread, so a release now takes 32.
+
+| Callers | 2 | 4 | 16 | 48 |
+|---|---|---|---|---|
+| 16 threads | 1,431, 1,482, 1,616 | 2,114, 2,169, 2,311 | 3,157, 3,136, 3,819 | 5,329, 5,097, 5,538 |
+| With parking | 1,584, 1,851, 2,464 | 1,901, 2,001, 2,393 | 5,537, 5,449, 6,367 | 5,333, 5,319, 6,092 |
 
 ## What stands in the way
 

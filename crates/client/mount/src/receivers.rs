@@ -21,7 +21,7 @@ const POLL_DURATION: Duration = Duration::from_micros(300);
 /// It exceeds a typical flush, so that they stay parked through a series of mutations.
 const PARK_TIMEOUT: Duration = Duration::from_millis(4);
 /// So many consecutive requests must find the next one queued before a further thread returns.
-const MIN_BACKLOG_STREAK: u32 = 4;
+const MIN_BACKLOG_STREAK: u32 = 32;
 /// Polling must take no time from a caller.
 const MIN_IDLE_CORES: f64 = 2.0;
 
