@@ -94,6 +94,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Adding shards](adding-shards.md). **Partly superseded** by [machine-register.md](machine-register.md), which replaced the arbiter.
 - [Commands that can be repeated](operator-commands.md)
 - [Roles and rotation of secrets](secrets.md)
+- [A credential for each client node](client-credentials.md)
 
 ## The disk model and crash tests
 

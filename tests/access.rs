@@ -206,16 +206,12 @@ fn fence_covers_open_connections_datagrams_and_a_relay() {
     // A repeated request can get a second answer, so each round has its own session.
     let [before, after] = [(); 2].map(|()| DatagramClient::open(&cluster, &connector));
     let mut call_on_each_route = |mut datagrams: DatagramClient| {
-        let direct = connection.call(&build_statfs(client, 0), TIMEOUT).unwrap();
-        let relayed = connection.call(&wrap_for_relay(&build_statfs(client, 1)), TIMEOUT).unwrap();
-        let ServerMessage::Relay(envelope) = relayed else { panic!("{relayed:?}") };
+        let direct = call_until_answered(&mut connection, &build_statfs(client, 0));
+        let relayed =
+            call_until_answered(&mut connection, &wrap_for_relay(&build_statfs(client, 1)));
         // The server ignores this one, so the next answer is for the client of the node.
         datagrams.send_payload(&codec::encode(&build_statfs(1, 0)));
-        [
-            direct,
-            envelope.payload.decode_message().unwrap(),
-            datagrams.call(&build_statfs(client, 0)),
-        ]
+        [direct, relayed, datagrams.call(&build_statfs(client, 0))]
     };
     for answer in call_on_each_route(before) {
         assert!(
@@ -230,6 +226,23 @@ fn fence_covers_open_connections_datagrams_and_a_relay() {
             "{answer:?}"
         );
     }
+}
+
+fn is_parked(message: &ServerMessage) -> bool {
+    matches!(message, ServerMessage::Refusal { reason: Refusal::Parked, .. })
+}
+
+/// Returns the final answer to `message`, without its envelope.
+fn call_until_answered(
+    connection: &mut BlockingConnection,
+    message: &ClientMessage,
+) -> ServerMessage {
+    connection.send_request(message);
+    let mut answers = std::iter::repeat_with(|| match connection.receive_reply(TIMEOUT).unwrap() {
+        ServerMessage::Relay(envelope) => envelope.payload.decode_message().unwrap(),
+        answer => answer,
+    });
+    answers.find(|answer| !is_parked(answer)).unwrap()
 }
 
 /// A datagram session with the first server of a cluster.
@@ -280,8 +293,11 @@ impl DatagramClient {
             wait_for_input(&mut self.endpoint, deadline);
             assert!(!matches!(self.endpoint.next_event(), Some(Event::Closed { .. })));
             if let Some(datagram) = self.socket.receive_datagram(&mut buffer) {
-                let (_, mut frames) = self.session.open_datagram(datagram).unwrap();
-                return codec::decode(frames.next().unwrap()).unwrap();
+                let (_, frames) = self.session.open_datagram(datagram).unwrap();
+                let mut answers = frames.map(|frame| codec::decode(frame).unwrap());
+                if let Some(answer) = answers.find(|answer| !is_parked(answer)) {
+                    return answer;
+                }
             }
         }
     }
