@@ -37,6 +37,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [File locks](file-locks.md)
 - [A contract for data servers, and a data directory](data-directory.md)
 - [POSIX ACLs](acls.md)
+- [Quotas](quotas.md)
 
 ## Storage and integrity
 

@@ -90,16 +90,18 @@ fn concurrent_creates_reach_the_limit_exactly_across_failovers() {
         }
         clients.into_iter().map(|client| client.join().unwrap()).sum()
     });
+    assert!(success_count <= LIMIT, "{success_count} calls succeeded");
+    let mut create_file = |number: u64| {
+        execute_as_user(&mut client, json!({"op": "create", "path": format!("/0/last-{number}")}))
+    };
     // A refusal may count a prepared mkdir that then aborts.
-    while success_count <= LIMIT
-        && execute_as_user(
-            &mut client,
-            json!({"op": "create", "path": format!("/0/last-{success_count}")}),
-        ) == "ok"
-    {
-        success_count += 1;
-    }
-    assert_eq!(success_count, LIMIT);
+    wait_until("the limit is reached", || {
+        while success_count < LIMIT && create_file(success_count) == "ok" {
+            success_count += 1;
+        }
+        success_count == LIMIT
+    });
+    assert_eq!(create_file(LIMIT), "EDQUOT");
     wait_for_usage(&cluster, &format!("--user {USER}"), LIMIT, 0);
 }
 
