@@ -116,6 +116,11 @@ impl<'a> SnapshotRead<'a> {
         SharedOutcome { buffer, location: self.item.outcome }
     }
 
+    /// What a `readdir` has listed.
+    pub fn name_range(self) -> Option<&'a NameRange> {
+        self.item.name_range.as_deref()
+    }
+
     /// Whether the snapshot has the effects of the entry at `lsn`.
     pub fn includes_entry(self, lsn: Lsn) -> bool {
         lsn <= self.results.origin.executed_lsn

@@ -14,7 +14,7 @@ use flushline_protocol::{
     Sequence, ServerEvent, Success,
 };
 
-use self::reads::{run_read, send_read_reply};
+use self::reads::{run_read, send_read_reply, wait_for_range};
 use crate::attempt::Attempt;
 use crate::context::{ReplicaContext, get_priority};
 use crate::gate::{CrashScope, Dependency, Message, Reply};
@@ -98,13 +98,16 @@ impl RequestExecutor<'_> {
             return Ok(());
         }
         if let Some(read) = snapshot_read
-            && read.is_unblocked(&self.scheduler.locks, task_id)
             && after.is_none_or(|sequence| is_predecessor_included(session, sequence, read))
         {
-            let reply =
-                Reply { to: &*attempt, position: read.position(), outcome: &read.outcome() };
-            send_read_reply(self.context, reply);
-            return Ok(());
+            if read.is_unblocked(&self.scheduler.locks, task_id) {
+                let reply =
+                    Reply { to: &*attempt, position: read.position(), outcome: &read.outcome() };
+                send_read_reply(self.context, reply);
+                return Ok(());
+            } else if let Some(range) = read.name_range() {
+                wait_for_range(self.context, self.scheduler, (task_id, id), range)?;
+            }
         }
         let is_mutation = call.operation.is_mutation();
         if is_mutation {

@@ -4,7 +4,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    EncodeOutcome, Errno, Operation, Outcome, Refusal, ReplyMode, Request, Success,
+    EncodeOutcome, Errno, Operation, Outcome, Refusal, ReplyMode, Request, RequestId, Success,
 };
 
 use crate::attempt::Attempt;
@@ -12,7 +12,7 @@ use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Reply};
 use crate::leader::executed_records::read_value;
 use crate::leader::locks::LockDuration::Instant;
-use crate::leader::locks::LockSet;
+use crate::leader::locks::{LockSet, NameRange};
 use crate::leader::rules::requests::refuse_request;
 use crate::leader::rules::striped_calls::list_directory_locks;
 use crate::leader::scheduler::Scheduler;
@@ -20,6 +20,18 @@ use crate::leader::state::ExecutedState;
 use crate::leader::state::evaluation::{Evaluation, evaluate_attempt};
 use crate::leader::unsaved_entries::find_read_position;
 use crate::leader::wait::{TaskId, TaskResult};
+
+/// Succeeds unless a transaction is in doubt on `range`, which an earlier execution of a `readdir` has listed.
+pub fn wait_for_range(
+    context: &mut ReplicaContext,
+    scheduler: &mut Scheduler,
+    (task_id, id): (TaskId, RequestId),
+    range: &NameRange,
+) -> TaskResult {
+    let locks = list_directory_locks(range.directory);
+    let set = LockSet { locks: &locks, range: Some(range) };
+    scheduler.acquire_locks(context, task_id, id, set, Instant)
+}
 
 pub fn run_read(
     context: &mut ReplicaContext,
@@ -29,13 +41,11 @@ pub fn run_read(
     attempt: &Attempt,
 ) -> TaskResult {
     let Request { id, ref call, .. } = *attempt.request;
-    if let Operation::Readdir { directory, .. } = call.operation
+    if matches!(call.operation, Operation::Readdir { .. })
         && let Some(range) = scheduler.locks.get_range(task_id).cloned()
     {
         // A waiter runs again at each release, and must not scan its page each time.
-        let locks = list_directory_locks(directory);
-        let set = LockSet { locks: &locks, range: Some(&range) };
-        scheduler.acquire_locks(context, task_id, id, set, Instant)?;
+        wait_for_range(context, scheduler, (task_id, id), &range)?;
     }
     let Evaluation { locks, range, execution } =
         evaluate_attempt(context, &scheduler.locks, task_id, &attempt.request)?;
