@@ -6,8 +6,8 @@ use std::time::Duration;
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::cpu_cache::prefetch_value;
 use flushline_protocol::{
-    Call, ClientId, FileKind, InodeId, LogPosition, Lsn, Notice, Operation, PIN_HANDLE, ReplicaId,
-    RequestId, Timestamp, TransactionId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Notice, Operation, PIN_HANDLE, ReplicaId, RequestId,
+    Timestamp, TransactionId,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -38,9 +38,7 @@ use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::cluster::Horizon;
 use crate::describe::describe_inode;
-use crate::model::{
-    Effect, Footprint, Object, PREFETCH_CALL_COUNT, ShardState, StateView, evaluate_call,
-};
+use crate::model::{Effect, Footprint, PREFETCH_CALL_COUNT, ShardState, StateView, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::quotas::compute_usage_changes;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
@@ -574,14 +572,11 @@ impl Executor {
         if let Some(prepare) = prepare_lsn {
             changes.add_resolution(lsn, prepare, request.id, &footprint.effects);
         }
-        self.conflicts.add_mutation(Access { lsn, request: request.id, time }, footprint, &writes);
-        if let Some(directory) = find_retimed_directory(&request, footprint) {
-            writes = SmallVec::from_slice(&[Object::Contents(directory)]);
-        }
         if let Some((replied, mismatch)) = self.own_writes.remove_provisional(&request, &writes) {
             changes.add_provisional_writes(lsn, request.id, replied, &writes);
             verdicts.report_mismatch(mismatch);
         }
+        self.conflicts.add_mutation(Access { lsn, request: request.id, time }, footprint, &writes);
         self.mutations.check_deferred(request.id, Some(&entry), &self.log, verdicts);
         self.stripes.add_mutation(&entry, &request, &footprint.effects);
         // A transaction may be decided long after its request arrived, and on another shard.
@@ -663,15 +658,6 @@ impl Executor {
         drop(self.cached_reads.take_queued());
         self.model.versions = Versions::new(self.spill_timer.context.clone());
     }
-}
-
-/// Returns the unstriped directory of which `request` has set only the times. Only the readers of its contents depend on that.
-#[inline]
-fn find_retimed_directory(request: &Request, footprint: &Footprint) -> Option<InodeId> {
-    let Operation::Setattr { changes, .. } = &request.call.operation else { return None };
-    let [Effect::SetInode { id, inode: Some(inode) }] = &footprint.effects[..] else { return None };
-    let is_directory = inode.get_attributes().kind == FileKind::Directory;
-    (changes.sets_only_times() && is_directory && !id.is_striped()).then_some(*id)
 }
 
 /// Returns the mutation of this shard alone that `entry` executes or loses.

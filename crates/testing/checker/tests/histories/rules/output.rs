@@ -3,8 +3,7 @@
 use flushline_faults::ActionKind;
 use flushline_history::{EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
-    AttributeChanges, ClientId, Errno, InodeId, LogPosition, Operation, OperationResult, RecordKey,
-    RequestId, Success, Term, TimeChange,
+    ClientId, Errno, InodeId, LogPosition, Operation, RecordKey, RequestId, Success, Term,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, to_position, to_replica};
@@ -22,9 +21,6 @@ super::define_scenarios! {
     EarlyTransactionMessage: send_unsaved_value,
     EarlyProvisionalReply: reuse_name_of_unsaved_unlink,
     EarlyProvisionalReply: depend_through_own_operation,
-    EarlyProvisionalReply: unlink_after_unsaved_change_of_directory,
-    EarlyProvisionalReply: unlink_after_unsaved_change_of_times,
-    EarlyProvisionalReply: change_directory_after_unsaved_change_of_times,
     OutputWhileFrozen: reply_while_frozen,
     IgnoredFreeze: ignore_freeze,
     IgnoredFreeze: thaw_without_request,
@@ -135,30 +131,6 @@ fn depend_through_own_operation(history: &mut History, is_faulty: bool) {
     commit_and_release(history, is_faulty, |history| {
         history.execute_mutation(build_rename(A, "g", A, "h"));
         history.execute_provisionally(1, (build_unlink(A, "h"), REMOVED));
-    });
-}
-
-fn build_setattr(inode: InodeId, mode: Option<u16>) -> (Operation, OperationResult) {
-    let changes = AttributeChanges { mode, mtime: Some(TimeChange::Now), ..Default::default() };
-    (Operation::Setattr { inode, changes }, Ok(Success::Attributes(get_initial_attributes(inode))))
-}
-
-fn unlink_after_unsaved_change_of_directory(history: &mut History, is_faulty: bool) {
-    history.execute_mutation(build_setattr(A, is_faulty.then_some(0o755)).0);
-    history.execute_provisionally(2, (build_unlink(A, "f"), REMOVED));
-    history.commit_log(S0);
-}
-
-fn unlink_after_unsaved_change_of_times(history: &mut History, is_faulty: bool) {
-    history.execute_mutation(build_setattr(if is_faulty { F } else { A }, None).0);
-    history.execute_provisionally(2, (build_unlink(A, "f"), REMOVED));
-    history.commit_log(S0);
-}
-
-fn change_directory_after_unsaved_change_of_times(history: &mut History, is_faulty: bool) {
-    history.execute_mutation(build_setattr(A, None).0);
-    commit_and_release(history, is_faulty, |history| {
-        history.execute_provisionally(2, build_setattr(A, None));
     });
 }
 
