@@ -465,14 +465,17 @@ fn restored_cluster_adopts_a_copy_of_the_data_directory() {
 /// LOSS-68
 #[test]
 fn refused_truncation_on_a_read_only_node_keeps_the_contents() {
-    let Some(mut mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    let Some(mut mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
     let node_directory = mounts.path().join("node-files").display().to_string();
     mounts.cluster.run(&format!("cluster add-client node {node_directory} --read-only"));
     let options = mounts.format_command(&format!("--cluster {node_directory} --data-directory"));
-    let path = mounts.mounts.add_mount("node", &options).join("file");
-    fs::write(mounts.path().join("a/file"), "contents").unwrap();
-    let flags = rustix::fs::OFlags::RDONLY | rustix::fs::OFlags::TRUNC;
-    let result = rustix::fs::open(&path, flags, rustix::fs::Mode::empty());
-    assert_eq!(result.err(), Some(rustix::io::Errno::ROFS));
-    assert_eq!(fs::read_to_string(mounts.path().join("b/file")).unwrap(), "contents");
+    mounts.mounts.add_mount("node", &options);
+    let output = mounts.run_script(
+        r#"echo contents > a/file
+        for call in 'truncate("node/file", 1)' 'open("node/file", os.O_RDONLY | os.O_TRUNC)'; do
+            python3 -c "import os; os.$call" 2>&1 | grep -c 'Read-only file system' || true
+        done
+        cat b/file"#,
+    );
+    assert_eq!(output, "1\n1\ncontents\n");
 }
