@@ -36,3 +36,45 @@ requires every mutant to be detected within 500 seeds.
 At 57ce4bbc, the scripts of HANG-36 and HANG-52 both timed out some of their 1,024 renames. Those run one at a time on real files, and progressed
 throughout. Beside less load, a round takes 3 to 5.5 s of its 30 s, both at 9d519be9 and at 35192af3. The likely cause is that the writes of other
 scripts delayed the flushes, which was not measured. Both scripts now run alone, with their workloads and limits unchanged.
+
+## The faults that the last round left open
+
+An independent tester read their journal files, and ran their scripts at 8cea658c and 76a0bfac.
+
+| Fault | Result |
+|---|---|
+| The false `pass` of an empty partition, the missing `+Inf` bucket, the reports after a closed stdout | Fixed. The three original scripts exit with 0, and a test parses the metrics with the parser of Prometheus. |
+| LOSS-24, 60 and 64, WRONG-66 and 73 | Fixed. All their reproducers pass, and none misses its race. |
+| LOSS-23 and 54 | Fixed where a witness was not restored. Otherwise they remain, as expected failures. |
+| LOSS-42 | Its remainder had no attempt. [It is fixed now](bugs/LOSS-42-restore-within-one-second.md), except on a filesystem without generation numbers. |
+| LOSS-25 | Three parts are fixed. A lost prepare remains, and its repair was analysed but never tried in code. |
+| The eight resumed TLS handshakes, and file handles | Both are documented. |
+
+Trying credentials, quotas and copied snapshots on real processes found [LOSS-68](bugs/LOSS-68-read-only-node-truncates-contents.md), [HANG-100](bugs/HANG-100-cluster-up-waits-for-its-own-mount.md) and
+three small faults of quotas, all fixed. These runs found nothing:
+
+- Random calls under three quotas, 20 power losses, an added shard and a restore. Each usage equalled that of `export`, and creates then filled a limit exactly.
+- Nine rebuilds of 99 MB under load, with power losses of either side during the transfer and a flipped bit at the sender. The namespace equalled the clients' model.
+
+## The changelog on a large namespace
+
+`scripts/check-changelog` on a release build of 8cea658c, with 16 shards on three cores. An import of 2 million files and 12 sessions of random calls run during
+the nightly's 353 power losses. The script does not check that a crash point was reached, or that a power loss lost a write.
+
+| Attempt | Result |
+|---|---|
+| 1 | The import exited with 2. Its output was discarded; the likely cause is that a random call had created one of its names. The calls now use other names. |
+| 2 | Equal, but worthless: the listing lacked its ancestors, so the import began only after the faults. |
+| 3 | **Equal:** 2,021,888 entries after 2,232,417 records, among them 22,930 renames and 34,552 `free` records. |
+
+## Upgrades
+
+`scripts/check-upgrade` with development builds of the old commits. Each cluster has 10,000 files, with extended attributes of up to 15,000 bytes. The cases are clusters on
+files, on simulated disks, on five machines, killed during renames, and rebuilt; a backup; a listing; three run directories; and 60 simulated seeds.
+
+| New build | Old builds | Result |
+|---|---|---|
+| 8cea658c | 122832d0, 7c3aa55b, 4fa8b89 | All cases pass, without the later one of rebuilds. 4fa8b89 has no backup, listing or packed run. |
+| 8cea658c | 16b26a0 | The same, but `check` gives `notice-order` for 5 of its 60 seeds, as the changelog's upgrade steps announce. |
+
+Earlier attempts with 500 files failed from three errors of the script itself.

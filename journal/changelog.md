@@ -56,6 +56,7 @@ So one reader is faster than one saturated shard, but not than two. Reading duri
 `tests/changelog.rs` builds a copy of the namespace from `changelog read`, requires that each record is a valid operation on it, and compares it with `export`.
 It passed with 40 power losses and an added shard.
 
-`flushline fault` cannot arm crash points, so the same code also ran once beside a campaign with all 353 faults of the nightly, on 8 shards with 20,000 files, 60 clients
+The same code also ran once beside a campaign with all 353 faults of the nightly, on 8 shards with 20,000 files, 60 clients
 and 1,500 operations per second. A bulk load has no records, so that copy started from an `export` at the registration. After 392 failovers and 64,864 records, it equalled
 the 32,498 entries of a second `export`. The checker cannot judge such a run, because the reader is no client of its load. Runs with the job `consume` are checked, page by page.
+`scripts/check-changelog` [repeats the comparison](audit.md#the-changelog-on-a-large-namespace) with 2 million files, from an empty copy.

@@ -278,7 +278,7 @@ compared the names of all tests. It agrees with the second readers above. These 
 | The final scan omits the tables of the bulk load on sectors that the drive has never written. | As strict for the service: every write, lost or damaged sector and replaced disk changes the image's deltas or its base, and the manifest's entries are still compared. **Weaker** for the harness: damage to the base image on the host shows only in the one section of 32 that is decoded, or in `flushline replay`. |
 | The table of the register, which its author wrote | As strict, with two exceptions. `up-does-not-vacate-removed-machine.py` accepts that the killed command adds no shard, as the promise now does. The scripts of LOSS-10 and 34 cannot produce two placements any more, because a register decides one. Each of the eight scripts that interrupt `add-shards` or a change of settings reaches its race (ran). |
 | The three rows of the failover tests | As strict. `at_s` is now valid, and its refusal has a successor. The middle byte of a write lies in a sector that only this write covers, which the first no longer does. Exit code 3 is `inconclusive`, so it hides no violation. |
-| The promise audit accepts a pinned inode without a name. | **Weaker** than the promise: it accepted any inode at any time. Its owner was asked to bound it. |
+| The promise audit accepts a pinned inode without a name. | **Weaker** than the promise: it accepted any inode at any time. Its owner then bounded it, and this tester accepted that: each pin needs a removal, its kind, its size and a failover. |
 | Three unit tests are deleted with their structures: those of the leader's unsaved writes, of the checker's queue by LSN, and of raised versions (WRONG-19). | As strict. `versions_match_the_oracle_while_the_leadership_changes`, `each_item_is_taken_once_at_its_lsn_and_a_backlog_is_spilled` and `later_revision_prevails_over_every_decided_part_in_either_order` test their successors. |
 | `tests/filesystems.rs` uses its own mount namespace, and reads the control file in several calls. The known issues have their own page. The fixture of I/O threads passes their number instead of the cores. The checker of skewed clocks takes the uncertainty as an argument. | As strict: no input, limit or assertion changed. |
 | `replication.md` dropped "a handover in less than 3 s" for a latency well above the threshold. | The scripts of OTHER-11 still require it, and the page's table has at most 2.0 s. |
@@ -286,6 +286,17 @@ compared the names of all tests. It agrees with the second readers above. These 
 | `machines.md`: a change can be lost if a machine returns from a snapshot while the others that have it are absent. | It states a limit that `122832d0` had too, without saying so. |
 | `client.md`: `fgetxattr` can miss a new ACL for 10 ms. | An exception of the new ACLs. No earlier promise covered it. |
 | `disk-model.md`: a full cache destages instead of failing writes, and more writers make `disk serve` inconclusive. | Destaging leaves only states that the rules allow. The second is stricter. |
+
+The same tester read the later changes.
+
+| Change | Finding |
+|---|---|
+| The specification was shortened, and its examples moved to the manual. | A comparison word by word found no changed promise but those below. The pages on operations and monitoring were not compared. |
+| A pin's 60 s start again with each new leader. | **Weaker,** but it describes what the code did before. |
+| Three sets of `limits` in `simulation.toml` shrink `copied_tables`. | As strict for the new snapshots. Those seeds now merge a snapshot only after a copy has failed, and the other three sets still always do. |
+| The test of a saturated leader always reports its peers' idle time. The test of truncated datagrams uses a helper, which skips the acknowledgement of a parked request. | As strict: the inputs and assertions are the same. |
+| `concurrent_creates_reach_the_limit_exactly_across_failovers` repeats a refused create until the limit is reached. | **Slightly weaker,** as the promise allows: a refusal counts prepared transactions. The limit must still be reached exactly, and the next create must fail. |
+| A fence frees handles within 0.5 s instead of at once, and the append of another mount can expose refused bytes. | Corrections of new pages, before any release. |
 
 ## That tester's own changes
 

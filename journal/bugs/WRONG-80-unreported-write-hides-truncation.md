@@ -9,5 +9,8 @@ each ctime, because each truncation changes that.
 
 **Still open.** A report replaces a later mtime. The service does not store when the mtime was set, and the ctime cannot stand in, because a
 `chmod` changes it too. Keeping the greater mtime would ignore a write after a `utimes` into the future. A fix needs a new field in the inode and the report.
+Two such designs were examined, and neither was built. If the inode stored when its mtime was set, a writer whose clock lags would lose the mtime of a write
+that follows a `utimes`, which is worse. A counter like that of truncations tells the writer that the mtime was set, but not whether before or after its write.
+A right fix lets `utimes` recall the unreported writes, as a lease would.
 
 **Test.** `unreported_write_does_not_hide_a_truncation_by_the_other_mount` in tests/mount/data.rs.
