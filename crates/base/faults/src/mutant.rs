@@ -302,6 +302,8 @@ pub enum Mutant {
     NewSessionEscapesFence,
     /// A snapshot that copies tables omits the tombstones of the memtables.
     TableCopyOmitsTombstones,
+    /// Reads in a directory do not wait for an unsaved change of its permissions.
+    ChmodCountsAsTimeChange,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -510,6 +512,7 @@ impl Mutant {
             | Self::AclKeepsPathVersion
             | Self::PathVersionIgnoresTerm
             | Self::ChmodKeepsPathVersion
+            | Self::ChmodCountsAsTimeChange
             | Self::PathIgnoresVersion
             | Self::PathTrustsCache
             | Self::OvertakenGrantAccepted

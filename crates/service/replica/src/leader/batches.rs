@@ -93,7 +93,8 @@ fn prefetch_names(operation: &Operation) {
 
 impl Leader {
     pub fn create_snapshot(&self, context: &mut ReplicaContext, can_list: bool) -> Snapshot {
-        Snapshot::new(context, &self.scheduler.locks, can_list)
+        let time_changes = self.state.unsaved_entries.time_changes.clone();
+        Snapshot::new(context, &self.scheduler.locks, time_changes, can_list)
     }
 
     /// Executes `attempts` in order until a crash point freezes the replica, and returns their count.

@@ -23,7 +23,7 @@ use crate::attempt::Attempt;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::{PageBuilder, find_page_bounds};
 use crate::leader::locks::{LockDuration, LockSet, LockTable, NameRange};
-use crate::leader::unsaved_entries::ObjectHash;
+use crate::leader::unsaved_entries::{ObjectHash, TimeChanges};
 use crate::leader::wait::TaskId;
 use crate::lock_filter::LockFilter;
 use crate::lookup_plan::LookupPlan;
@@ -37,6 +37,7 @@ pub struct Snapshot {
     origin: SnapshotOrigin,
     /// `None` if the lock table was empty.
     held_filter: Option<LockFilter>,
+    time_changes: TimeChanges,
     pub can_list: bool,
 }
 
@@ -157,7 +158,12 @@ fn is_simple_read(request: &Request) -> bool {
 
 impl Snapshot {
     /// Without `can_list`, it leaves each `readdir` to the leader.
-    pub(super) fn new(context: &mut ReplicaContext, locks: &LockTable, can_list: bool) -> Self {
+    pub(super) fn new(
+        context: &mut ReplicaContext,
+        locks: &LockTable,
+        time_changes: TimeChanges,
+        can_list: bool,
+    ) -> Self {
         let node = &mut context.node;
         Self {
             reader: node.store_mut().create_reader(can_list.then_some(Table::Entry as u8)),
@@ -169,6 +175,7 @@ impl Snapshot {
             },
             held_filter: (locks.object_count() > 0)
                 .then(|| locks.get_held_filter(LockMode::Shared).clone()),
+            time_changes,
             can_list,
         }
     }
@@ -246,7 +253,7 @@ impl SnapshotView<'_> {
         }
         let version = self.job.get(key)?;
         if !Mutant::SnapshotReadIgnoresUnsaved.is_active() {
-            self.lsn = self.lsn.max(version.base_lsn);
+            self.lsn = self.lsn.max(self.snapshot.time_changes.find_observed_lsn(version.base_lsn));
         }
         Ok(version.value)
     }

@@ -7,7 +7,7 @@ use flushline_consensus::Node;
 use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
-    ClientId, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, Operation,
+    ClientId, Effect, FileKind, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, Operation,
 };
 use flushline_store::Store;
 use rustc_hash::FxBuildHasher;
@@ -62,12 +62,66 @@ impl ObjectHash {
     }
 }
 
-/// What the store's unsaved versions do not tell about their entries. Both lists are ordered by LSN.
+/// Further time changes count as dependencies. Each snapshot copies the list.
+const MAX_TIME_CHANGES: usize = 256;
+
+/// Unsaved entries that have set only the times of a directory, in order. A read observes those times only if it
+/// locks the directory's contents. Each entry has the LSN that the other readers of that inode depend on.
+#[derive(Clone, Default)]
+pub struct TimeChanges(VecDeque<(Lsn, Lsn)>);
+
+impl TimeChanges {
+    /// Returns the entry that a read has observed in a record whose `base_lsn` is `lsn`.
+    #[inline]
+    pub fn find_observed_lsn(&self, lsn: Lsn) -> Lsn {
+        if self.0.front().is_none_or(|(first, _)| lsn < *first) {
+            return lsn;
+        }
+        self.0.binary_search_by_key(&lsn, |(other, _)| *other).map_or(lsn, |index| self.0[index].1)
+    }
+
+    /// Like [`find_read_position`], for a read.
+    #[inline]
+    pub fn find_observed_position(&self, node: &Node, locks: &[Lock]) -> LogPosition {
+        find_last_change(node, locks, |object, lsn| match object {
+            Object::Inode(_) => self.find_observed_lsn(lsn),
+            _ => lsn,
+        })
+    }
+
+    /// Returns the `base_lsn` of the directory of which `effects`, those of `operation`, will set only the times.
+    #[inline]
+    pub fn find_replaced_lsn(
+        store: &mut Store,
+        operation: &Operation,
+        effects: &[Effect],
+    ) -> Option<Lsn> {
+        let (Operation::Setattr { inode, changes }, [Effect::UpdateInode(new)]) =
+            (operation, effects)
+        else {
+            return None;
+        };
+        let is_time_change = new.attributes.kind == FileKind::Directory
+            && !inode.is_striped()
+            && (changes.sets_only_times() || Mutant::ChmodCountsAsTimeChange.is_active());
+        is_time_change.then(|| Some(store.get_executed(&Key::for_inode(*inode)).ok()?.base_lsn))?
+    }
+
+    /// `replaced_lsn` is the result of [`Self::find_replaced_lsn`] for the entry at `lsn`.
+    pub fn record_change(&mut self, lsn: Lsn, replaced_lsn: Lsn) {
+        if self.0.len() < MAX_TIME_CHANGES {
+            self.0.push_back((lsn, self.find_observed_lsn(replaced_lsn)));
+        }
+    }
+}
+
+/// What the store's unsaved versions do not tell about their entries. All lists are ordered by LSN.
 #[derive(Default)]
 pub struct UnsavedEntries {
     /// The entries that got a provisional reply, each with its client.
     provisional_entries: VecDeque<(Lsn, ClientId)>,
     created_directories: VecDeque<(Lsn, InodeId)>,
+    pub time_changes: TimeChanges,
 }
 
 /// Yields the unsaved entries that have changed the object of `lock`, newest first. A commutative
@@ -86,8 +140,19 @@ fn iter_changes<'a>(store: &'a Store, lock: &Lock) -> impl Iterator<Item = Lsn> 
 /// Returns the later of the frontier and the last entry that an execution with `locks` observed.
 #[inline]
 pub fn find_read_position(node: &Node, locks: &[Lock]) -> LogPosition {
+    find_last_change(node, locks, |_, lsn| lsn)
+}
+
+#[inline]
+fn find_last_change(
+    node: &Node,
+    locks: &[Lock],
+    map_lsn: impl Fn(&Object, Lsn) -> Lsn,
+) -> LogPosition {
     let frontier = node.frontier();
-    let lsns = locks.iter().filter_map(|lock| iter_changes(node.store(), lock).next());
+    let lsns = locks
+        .iter()
+        .filter_map(|lock| Some(map_lsn(&lock.object, iter_changes(node.store(), lock).next()?)));
     LogPosition { lsn: lsns.fold(frontier.lsn, Lsn::max), ..*frontier }
 }
 
@@ -103,6 +168,7 @@ impl UnsavedEntries {
     /// Forgets the entries that the store has applied.
     pub fn advance_frontier(&mut self, frontier: Lsn) {
         while self.provisional_entries.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
+        while self.time_changes.0.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
         while self.created_directories.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
     }
 

@@ -91,6 +91,28 @@ fn only_independent_mutations_are_answered_while_flushes_stall() {
 }
 
 #[test]
+fn lookup_waits_for_the_unsaved_mode_of_its_directory_but_not_for_the_times() {
+    let times = AttributeChanges { mtime: Some(TimeChange::Now), ..Default::default() };
+    for (first_changes, expected_count) in
+        [(times, 1), (AttributeChanges { mode: Some(0o700), ..times }, 0)]
+    {
+        let mut cluster = Cluster::start(1);
+        let mode = ReplyMode::Provisional { term: cluster.get_status(0).log.term };
+        cluster.stall_flushes(0);
+        for request in [
+            build_request(1, 1, Operation::Setattr { inode: ROOT, changes: first_changes }),
+            build_request(1, 2, Operation::Setattr { inode: ROOT, changes: times }),
+            build_request(2, 1, Operation::Getattr { inode: ROOT }),
+            Request { mode, ..build_request(3, 1, build_create(ROOT, "f", 10)) },
+        ] {
+            assert_eq!(cluster.call(request), []);
+        }
+        let replies = cluster.call(build_request(2, 2, build_lookup(ROOT, "g")));
+        assert_eq!(replies.len(), expected_count, "{first_changes:?}");
+    }
+}
+
+#[test]
 fn a_replay_that_would_remove_another_file_is_lost_and_stops_its_successor() {
     let mut cluster = Cluster::start(1);
     assert_succeeded(&cluster.call(build_request(2, 1, build_create(ROOT, "f", 11))));

@@ -33,6 +33,7 @@ use crate::leader::state::ExecutedState;
 use crate::leader::state::changelog::EffectSource;
 use crate::leader::state::evaluation::{evaluate_attempt, evaluate_call, evaluate_prediction};
 use crate::leader::state::sessions::Session;
+use crate::leader::unsaved_entries::TimeChanges;
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// Returns the clients besides its sender to which the result of `request` goes.
@@ -351,6 +352,10 @@ impl RequestExecutor<'_> {
         };
         let priority = get_priority(&attempt.request.call.operation);
         let source = EffectSource::Call(&attempt.request);
+        let (store, operation) = (self.context.node.store_mut(), &attempt.request.call.operation);
+        // After a provisional reply, which a replay has had too, all reads of that client must follow the entry.
+        let mut replaced_lsn = TimeChanges::find_replaced_lsn(store, operation, &effects)
+            .filter(|_| !matches!(attempt.request.mode, ReplyMode::Replay { .. }));
         let mut draft = self.state.draft_entry_for(self.context, &effects, priority, source)?;
         if is_out_of_space {
             self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
@@ -369,10 +374,13 @@ impl RequestExecutor<'_> {
                 &locks,
             )
         {
-            draft.replaying_client = Some(id.client);
+            (draft.replaying_client, replaced_lsn) = (Some(id.client), None);
             self.context.gate.send_provisional(proof, attempt, draft.position, success);
         }
         let position = self.state.append_entry(self.context, &label, draft);
+        if let Some(replaced_lsn) = replaced_lsn {
+            self.state.unsaved_entries.time_changes.record_change(position.lsn, replaced_lsn);
+        }
         let scope = CrashScope::default();
         let mutant = if is_grant { Mutant::EarlyIdGrant } else { Mutant::EarlySyncReply };
         let mut dependency = Dependency::from(position).drop_if_active(mutant);

@@ -18,7 +18,6 @@ use crate::leader::rules::striped_calls::list_directory_locks;
 use crate::leader::scheduler::Scheduler;
 use crate::leader::state::ExecutedState;
 use crate::leader::state::evaluation::{Evaluation, evaluate_attempt};
-use crate::leader::unsaved_entries::find_read_position;
 use crate::leader::wait::{TaskId, TaskResult};
 
 /// Succeeds unless a transaction is in doubt on `range`, which an earlier execution of a `readdir` has listed.
@@ -58,7 +57,8 @@ pub fn run_read(
     let set = LockSet { locks: &locks, range: range.as_deref() };
     scheduler.acquire_locks(context, task_id, id, set, Instant)?;
     let mut result = execution.result;
-    let mut position = find_read_position(&context.node, &locks);
+    let mut position =
+        state.unsaved_entries.time_changes.find_observed_position(&context.node, &locks);
     if let Ok(Success::Traversed(traversal)) = &mut result {
         // The last change that the traverse observed created its result. If any observed change is
         // lost, that directory never exists, so no call can act on a wrong one.
