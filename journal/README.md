@@ -160,6 +160,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Interfaces of the batch data path](batch-path-interfaces.md)
 - [The leader's path of a request, in batches](leader-batches.md). **Partly superseded** by [hot-directory-leader.md](hot-directory-leader.md): readers also list, and see unsaved records.
 - [The leader of one hot directory](hot-directory-leader.md)
+- [Less work for the leader's main thread](leader-main-thread.md)
 - [The speed targets that remain missed](speed-targets.md)
 - [Throughput](throughput.md)
 - [Taking work off the core thread](core-thread.md). **Partly superseded** by [leader-batches.md](leader-batches.md), which replaced the search threads.
