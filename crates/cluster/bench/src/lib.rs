@@ -114,6 +114,8 @@ impl Benchmark {
                 })?;
             }
         }
+        // A worker whose leases have lapsed would pin the removed directories beyond the end of the command.
+        drop(workers);
         if self.keeps_files {
             return Ok(());
         }
