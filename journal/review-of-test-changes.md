@@ -308,3 +308,9 @@ The audit's owner read these diffs, and ran none of the scripts.
 | OTHER-12's script erases the follower's disk, and has the seeds 1 to 3 instead of 3 and 2. | As strict for the stalled transfer: its limits and verdict are unchanged. It no longer needs a full log to end a first transfer, so a fix of only that case would not make it pass. |
 | The scripts of LOSS-42 and OTHER-73 are no longer expected failures. | Stricter: their steps are unchanged, and the second has one more case. |
 | The model demands the owner for a `user.` attribute of a sticky directory (WRONG-81), exempts an import of one entry from `E2BIG` (OTHER-73), and `system.project` from the 16 KiB. | Each equals its changed sentence of the specification. The second has no history version, so an earlier run in which one entry gave `E2BIG` would now get `wrong-result`. That needs ACLs, which no release had. |
+
+## After the last changes to the leases
+
+| Change | Reason | Finding |
+|---|---|---|
+| The `flush-failure` case of `fault_without_an_effect_is_ineffective` turns the leases off. | It needs a load without a flush. Lookups under leases log markers, which with seed 1 had all preceded the fault. Later ones made the fault effective, and rightly so. | |

@@ -245,7 +245,7 @@ fn fault_without_an_effect_is_ineffective() {
         (1, "kind = 'transfer-leadership', load_burst = { ops_per_s = 500, duration_s = 0.1 }"),
         (
             3,
-            "kind = 'flush-failure' }]\nphases = [{ duration_s = 9, mix_percent = { lookup = 100 }",
+            "kind = 'flush-failure' }]\nload.leases = 'never'\nphases = [{ duration_s = 9, mix_percent = { lookup = 100 }",
         ),
     ];
     let is_counted = |&(replica_count, keys): &(u8, &str)| {
