@@ -11,6 +11,7 @@ use futures_util::future::try_join_all;
 use tempfile::TempDir;
 
 use crate::common::TIMEOUT;
+use crate::connect_client_without_leases;
 use crate::features::{Load, sleep_below};
 use crate::record::{Directories, SHARD_COUNT, format_name};
 
@@ -103,6 +104,11 @@ pub async fn audit_fences(load: &Load<'_>, mut random: Random) -> Result<usize> 
         let client = Client::connect(credential.path())?;
         let mut handle = client.open_lock_handle(file).await?;
         handle.try_lock(LOCK).await?;
+        // Each has a session on one shard, and learns nothing of the fence before its next call.
+        let idle_clients = directories.map(|_| connect_client_without_leases(credential.path()));
+        for (client, directory) in idle_clients.iter().zip(directories) {
+            client.open_lock_handle(directory).await?.close().await?;
+        }
         let actual = list_entries(root, directories).await?;
         ensure!(
             actual == entries,
@@ -130,6 +136,10 @@ pub async fn audit_fences(load: &Load<'_>, mut random: Random) -> Result<usize> 
             list_entries(root, directories).await
         };
         entries = futures_util::future::try_join(sessions, fence).await?.1;
+        for (client, directory) in idle_clients.iter().zip(directories) {
+            let read = client.getattr(directory).await;
+            ensure!(read.is_err(), "an idle client of a fenced node gets {read:?}");
+        }
         check_refusals(credential.path(), directories).await?;
         let mut successor = root.open_lock_handle(file).await?;
         tokio::time::timeout(TIMEOUT, successor.lock(LOCK)).await??;
