@@ -313,4 +313,4 @@ The audit's owner read these diffs, and ran none of the scripts.
 
 | Change | Reason | Finding |
 |---|---|---|
-| The `flush-failure` case of `fault_without_an_effect_is_ineffective` turns the leases off. | It needs a load without a flush. Lookups under leases log markers, which with seed 1 had all preceded the fault. Later ones made the fault effective, and rightly so. | |
+| The `flush-failure` case of `fault_without_an_effect_is_ineffective` turns the leases off. | It needs a load without a flush. Lookups under leases log markers, which with seed 1 had all preceded the fault. Later ones made the fault effective, and rightly so. | A second reader found it as strict: the seed and the assertions are unchanged, and the load again writes nothing (read). |
