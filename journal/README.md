@@ -17,6 +17,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 - [Serving from a majority while one disk may be old](availability.md)
 - [Placing witnesses](witness-placement.md)
 - [Snapshots on long and lossy links, and a drive that destages](snapshot-transfer.md)
+- [Rebuilding a replica by copying tables](table-copy.md)
 - [Leadership and health](leader-health.md)
 - [Keeping the leaders spread](leader-balance.md)
 - [Fencing abandoned histories](abandoned-histories.md)

@@ -197,6 +197,29 @@ All have two witnesses for each shard, or in a third of the seeds of the first t
 
 Only the last range of the last two rows ran after both fixes.
 
+## Serving without an operator: one run of each case
+
+A release build of `b97cec19`, from before its last rebase, ran on four cores of a machine with a load average of 40 to 190. The table has every attempt.
+
+| Case | Result |
+|---|---|
+| `site-outage.toml`, simulated | Passes. Every shard serves 0.35 s after power, and all members are healthy after 33 s. An earlier attempt was stopped after 400 s of wall time. |
+| `site-outage-old-disks.toml`, simulated | Passes. |
+| `site-outage.toml` on 16 agents, with 3,000 operations/s, 400 clients and a million files | Passes on three cores, with service after 4.9 s. |
+| `site-outage-old-disks.toml`, likewise | Misses with 5.5 s on three cores, with 21 s of starvation. Passes with 3.7 s on four. Neither has a violation or a timeout. |
+| An excluded follower and a lost leader | Passes on both drivers. |
+| A follower that pauses for 2 s | Catches up in 1 s without a snapshot, at 65,000 creates/s. |
+| A snapshot of over 1 GiB; a buffered write of 1,500 MiB to `disk serve` | Both pass. |
+| A leader that loses 5% of its messages | The p99 afterwards is 8.2 ms in the simulator. On processes it misses its 50 ms with 154 ms at a load average of 180, and passes with 19 ms at 40. |
+| A leader with a third of a core | No handover in 40 s at a load average of 180, where no peer had idle time. At 40 it hands over after 4.0 s. |
+| A leader whose reads stall | Passes with a p99 of 29 ms ([leader-health.md](leader-health.md)). |
+| mkdir beside a full shard; beside a dead one | 0 of 40 and 0 of 200 fail. With 17 transactions in doubt, all 7 directories that have one cannot be listed. |
+| A tree of depth 12 with 3,840 files on 16 shards | Without the worst shard other than the root's, 344 of 384 paths resolve. The largest shard has 1.25 times the mean. |
+| Seeds 4300000 to 4300499 | All pass. |
+
+On an idle VM with 32 cores, a nightly of 94 failovers ran alternately at `122832d0` and `5d211938` with seeds 51 to 53. The median stalls were 140.1, 130.9 and 129.7 ms, against 126.7, 127.7 and 128.4 ms.
+[table-copy.md](table-copy.md) has the rebuild of 187.5 million files.
+
 ## What remains
 
 - A healthy shard still asks a witness for many commits. A timeout for the third replica that follows the measured flush latencies would ask less often.

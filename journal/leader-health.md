@@ -70,11 +70,39 @@ version overlooked that a busy leader on a small machine waits for its own threa
 times in the table precede that condition. So does a nightly on 48 four-core machines with a cold cache, which had three spurious handovers. In one, no latency was above
 the threshold, which leaves the wait for a core. The other two had median flushes of 46 and 51 ms, and round trips that the earlier rule would have judged the same. That run was not repeated.
 
-A campaign whose fault hits "the leader" every 2 s follows each handover, so its p99 stays at 1,163 ms. The leadership moves twice, and the hold-down then keeps it.
-Only reading from a peer's disk could help there.
-
 **Cost.** A healthy shard sends as many reports as before, each about 15 bytes longer, and a server reads one line of `/proc` every 0.4 s. No fault of the nightly
 loses or delays messages of a running replica: in a nightly of 4 shards and 52 failovers on real processes, no replica asked for frequent reports. The cost was not measured separately. While reports are frequent, a shard of three sends 600 a second.
 
-**Not detected.** Loss between a leader and its clients only, CPU time that a hypervisor takes, and a jitter of up to 40 ms, for which a test requires
+**Not detected.** Loss between a leader and its clients only, and a jitter of up to 40 ms, for which a test requires
 that no leader moves.
+
+## Stolen time
+
+On [237 machines](scale-out.md), the worst shards had leaders whose hosts took 40 to 60% of their time. The guest's scheduler sees no wait then, so none handed over.
+
+| Measure from `/proc/stat` | Objection |
+|---|---|
+| Stolen time, added to the wait for a core | Only a core with work loses time. A follower on an equally bad host loses a sixth of what the leader does, and would look healthy. |
+| The stolen share of the time for which the cores had work | An idle replica works for a few ticks of 10 ms, so its share is noise, and harmless. |
+| **Both:** the share decides who is worse, and the amount whether that matters | Chosen. Both are means over 2.4 s. |
+
+The mean must be shorter than 3 s. A former leader that is still slow after that time loses its hold-down, and its own earlier samples would have caused that.
+A host that throttles only a busy guest looks good until its replica leads. The hold-down bounds that case: two handovers in 50 s.
+
+In the tests of `health.rs`, a leader that loses 40 to 60% hands over within 2 s of the first such report, and the mean needs about 1.5 s more to cross the threshold.
+Shares of 50, 50 and 50%, or of 60, 40 and 45%, move nothing. Those tests inject the samples: no run had a host that steals on demand.
+Each server now reads `/proc/stat` every 0.4 s, where it did so only while a replica waited for a core. That cost was not measured.
+
+## Stalls that follow the leadership
+
+A campaign blocks the reads of "the leader" for 1.2 s in every 2 s. Its fault follows each handover, so the leadership moved twice, the hold-down then kept it, and the p99 stayed at 1,163 ms.
+
+| Option | Objection |
+|---|---|
+| Look up the keys on a follower | A key that the memtables lack has the same value on any follower past the checkpoint. But listings need ranges too, and a second read path would have to pass the output gate. Not built. |
+| Transfer at every overdue read | One slow read would cost a warm cache, and replicas with equally bad disks would trade the leadership. |
+| **Transfer at an overdue read, once stalls of 0.5 s have hit two leaders in 8 s, to a replica that had none as a follower** | Chosen. |
+
+The p99 is now 29.3 ms with its seed 1 in the simulator, and 24 to 28 ms with seeds 2 to 5, against a limit of 50 ms. The slowest operation takes 0.52 to 0.54 s, which was not examined.
+The leadership moves with every stall, and each move costs a cold cache. That campaign's cache has 1 MB, so it hides this cost. A deposed leader still times its blocked read, so the rule ends 8 s
+after the stalls do, or after they turn out to end with the load.

@@ -39,4 +39,4 @@ transfer forever, so it is dropped only once checkpoints wait for space, or when
 ## Result
 
 A follower of a shard with 15 million files was paused for 2 s under 80,000 creates/s, which was all that four shared cores gave. It caught up
-without a snapshot. A rebuild of 187 million files under load was not run.
+without a snapshot. [A rebuild of 187 million files](table-copy.md) uses the archive too.

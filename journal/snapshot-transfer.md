@@ -26,8 +26,8 @@ A campaign on 32 cores that rebuilds a nearly idle shard of 20 million files end
 At that rate 187 million files would take about 50 s. That was not run.
 
 Under 50,000 mutations/s, `campaigns/large-rebuild.toml` had not ended after 190 s at commit `6be31ac8`, and the shard had fallen up to 576,000
-operations behind. The run used only about 4 of 32 cores, and its simulated drives shared one disk, so that disk is the first suspect. The cause
-is not known. With 15 million files and 12,000 mutations/s on tmpfs, the campaign passes with one snapshot.
+operations behind. The run used only about 4 of 32 cores, and its simulated drives shared one disk, so that disk is the first suspect. [The cause](table-copy.md)
+was another. With 15 million files and 12,000 mutations/s on tmpfs, the campaign passes with one snapshot.
 
 The nightly has no fault that erases a disk or fills a cache of 1 GiB. Its cost was not measured separately.
 
@@ -59,4 +59,4 @@ Entries hold whole values, so with the last option a chunk may come from any pos
 and any other is the same everywhere. Any replica can then send any range from its current tree. That needs no pinned snapshot, no backlog and no throttle, and
 it resumes after any restart if the manifest names the next key. The receiver has data once it has applied the position of its last chunk.
 
-The leader's core thread still decodes and encodes every record, and the receiver builds the tables again. A rebuild at the speed of a disk needs whole tables to be copied.
+A large snapshot now [copies whole tables](table-copy.md).

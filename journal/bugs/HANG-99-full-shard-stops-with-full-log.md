@@ -21,8 +21,19 @@ Almost every mutation fails with `ENOSPC`, but still appends an entry. So the lo
 13,054 freed the whole log. The next one advanced by only 145 entries, and no other followed. A full log refuses decisions and
 removals too, so no client can free space.
 
-**Not established.** Why no further checkpoint fits. The candidate is that the live reply records and decisions in the waiting
-memtables exceed the free space; see `count_merged_memtables` and the 94% row of the [limits](../../docs/spec/limits.md#free-space).
+**Cause.** A later build printed each failed checkpoint of the same seed. Two stores repeated the same attempt until the run ended. Each had one run, so no compaction could free anything,
+and a checkpoint must leave 16 KiB of the free space to pruning.
+
+| Usable space | Merged size of the oldest 1, 2, 3, … memtables, KB | Attempt |
+|---|---|---|
+| 24 KiB | 23, 28, 19, 22, 23, 25, … 35 for all 13 | Six memtables. `count_merged_memtables` bounds them by the size of the oldest, and not by the free space. Three might have fitted. |
+| 20 KiB | 19, 32, 35, … 88 for all 12 | One memtable. No prefix fits with its filters and indexes. |
+
+So a better choice of the count cannot suffice. A checkpoint needs space for a whole memtable before any compaction frees the records that it overwrites. A fix must merge memtables into the oldest run
+range by range, and recovery must then accept a tree that is ahead of its checkpoint in some ranges. That was not built.
+
+**A failed attempt.** After a stall, every waiting request is old enough to take a new reply slot. Denying that to sessions with more than their share of the reserve caused 3,063 refusals, and the seed stopped
+as before. With `load.leases=never`, seed 4 went from 255 timeouts to 4,229, and seeds 1, 2, 3, 5 and 6 passed either way.
 Neither a restart nor a larger disk was tried as a remedy.
 
 **It predates leases.** The variations use the `campaign.toml` that `--output` writes for that seed.
