@@ -105,3 +105,25 @@ About 11 threads are busy on average, because every round waits for its busiest 
 2. **Overlap the lookahead of one window with the re-execution of the last.** They are equal parts of the busiest shard's path.
 3. **Repeat a pass of the lookahead only for what a changed vote reaches.** With a backlog, the repetitions cost two thirds of the first pass.
 4. **Send the transactions' events to the lanes,** as above.
+
+## Shorter serial paths
+
+After the load of `nightly-10x.toml`, the check used 13 of 32 cores. To see why on a few busy cores, a temporary patch timed each step on one thread, and counted only the slowest iteration of each
+loop as its *path*. The inputs were a simulated history (16 shards, 10 load processes, 3.8 million operations) and a real one with a backlog (6 shards, 3 processes, 3.1 million).
+The simulated one had 22 s of work, and paths of 0.83 s for decoding, 0.91 s for routing and 1.38 s for the shards. So it could use 16 cores at most.
+
+The two builds checked the real history side by side, once, on a busy machine. The steps that did not change differ by up to 15%. All times are in ms.
+
+| Change | Step | Work before, after | Path before, after |
+|---|---|---|---|
+| With over 2,048 pending operations, the dispatcher prefetches for 32 events at a time | Decoding | 8,136, 6,751 | 2,501, 1,992 |
+| A lane prefetches the operation of every event, and then its session | Lanes | 3,224, 2,541 | 1,307, 1,059 |
+| A lent operation stays in one box, and a node's messages to itself skip a map | Lending and routing | 1,620, 1,351 | 1,270, 993 |
+| An inbox prefetches the mutations that 32 inputs name | Inboxes | 1,376, 895 | 431, 260 |
+| The overlay keeps versions, so an extended vote is exact and no pass confirms it | Passes | 2,657, 2,298 | 898, 757 |
+| All | | 26,600, 23,400 | Of the shards: 2,811, 2,446 |
+
+The versions made each remaining pass 8 to 17% slower. **The simulated history, which has little backlog, showed no gain** except in routing (1,431 to 1,063 ms of path).
+
+The busiest shard's path now consists of re-execution (36%), the passes (31%), the inbox (11%) and the audits. Re-execution takes about 2 µs for a mutation, and its profile is flat. Only a lookahead that runs a
+window ahead of it, on a state of its own, would shorten that path by a third or more.

@@ -110,3 +110,41 @@ With a release after 4 queued requests in a row, parallel callers made these `st
 - **A young object gets no lease.** For 2 s after another client's change, each call on it is a request. An `ls -l` of 1,000 files directly after their import sent 8,209 reads, and
   2 s later none. A lower age for the mount would end the promise that a busy directory never waits for its readers.
 - **Mutations wait for their flush,** where ceph-fuse replies before it. `cp -a` makes three for each file.
+
+## Leases that cost the nightly
+
+With leases the nightly completed 307,000 to 425,000 operations beyond the offered ones ([time-tables.md](time-tables.md#with-leases-and-fair-shares)). In a quarter of it, 5,811 of 5,990 extra
+operations were the `statfs` of holders, and `load.leases = "never"` left 172. Under a Zipf distribution every client repeats a read by chance. That made it a holder, with a logged record, and
+with an acknowledgement that the next leader waits for.
+
+| Rule for the reads by id | Result |
+|---|---|
+| Ask only while a quarter of the last 64 to 128 reads have repeated or hit (chosen) | See below. A new client still asks at its second read. |
+| The same, without the repeats that keep missing | It was the first version. A read that keeps missing then stops asking, which an existing test forbids. |
+| Stop looking for repeats for 10 s, if 131,072 misses came with fewer than 16,384 hits (chosen) | Thousands of clients on one cache pass the first rule, because they repeat reads of objects that change all the time. 2% of their operations hit, and the cache took 12% of a load process's profile. The pause was not timed by itself. |
+| A budget of requests that hits refill | Rejected on paper: a program that cycles through 10,000 files would need several more passes until they are cached. |
+
+The first version ran alternately with `8cea658c` on 32 idle AMD EPYC cores. The nightly had a quarter of its faults, and seeds 401 to 403. All six runs passed.
+
+| | `8cea658c` | With the rule |
+|---|---|---|
+| Operations beyond the offered ones | 42,617, 40,668, 46,744 | 1,098, 950, 984 |
+| Stall p50, ms | 138.0, 128.8, 128.3 | 125.2, 126.9, 125.5 |
+| Healthy p50, ms | 2.8, 2.7, 2.7 | 2.6, 2.7, 2.6 |
+| CPU time in servers, s | 178, 158, 160 | 154, 156, 152 |
+| Largest server, MiB | 158, 175, 159 | 162, 146, 143 |
+
+With both rules, `5d211938` ran alternately with `0b00fd29`, which has no leases, on another such VM with the same seeds.
+
+| | `0b00fd29` | `5d211938` |
+|---|---|---|
+| Operations beyond the offered ones | 817, 793, 841 | 1,032, 905, 962 |
+| Stall p50, ms | 126.1, 125.3, 126.9 | 125.8, 125.1, 126.7 |
+| Healthy p50, ms | 3.2, 3.2, 3.4 | 2.6, 2.7, 2.7 |
+| CPU time in servers, s | 143, 132, 139 | 151, 156, 161 |
+| Largest server, MiB | 126, 130, 123 | 152, 154, 147 |
+| Threads of a server | 8 | 11 |
+
+So leases caused the extra operations and the longer stall. **The servers still use 12% more CPU time and 21% more memory,** although they now grant next to no lease. We did not isolate the causes.
+The first suspect for the time is `c1a6090d`, which limits a batch to 2 ms while ten cores idle: it trades CPU time for the median latency, which had to fall below 3 ms. For the memory they are
+the three further threads, each with a heap of its own, and `f437cbfb`, which loads tables earlier.

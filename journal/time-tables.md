@@ -312,3 +312,58 @@ Only `c2bf33dc` has these campaigns. All six runs passed. Neither the job, its w
 | | p99 of `checkpoint`, ms | 26.2, 25.2, 27.5 |
 
 An earlier build passed `greedy-job.toml` once with seed 303, at 4.8 times a peak of 152,000 operations/s. The two p99 were 21.5 and 28.7 ms, and `cluster top` listed the greedy job first.
+
+## Ten times the load, with leases
+
+`nightly-10x.toml` ran with 35% of its faults on idle VMs with 32 AMD EPYC cores, with seeds 401 to 403. The first two builds alternated on one VM, and the third ran on another. These are
+all the runs, and **all were `inconclusive`.** The first run on each VM had 19 to 21% of kernel time instead of 11 to 13%.
+
+| | `8cea658c` | With the [rule for repeats](lease-cache.md#leases-that-cost-the-nightly) | `5d211938` |
+|---|---|---|---|
+| Load processes | 10 | 10 | 16 |
+| Completed, thousands per second | 624, 732, 712 | 732, 754, 736 | 647, 764, 702 |
+| Refused, thousands | 1,841, 1,019, 993 | 210, 971, 635 | 2,465, 502, 594 |
+| Not offered, thousands | 2,758, 0, 191 | 457, 1, 285 | 179, 19, 65 |
+| Healthy p50, ms; 20 are allowed | 57, 41, 28 | 24, 33, 26 | 45, 36, 24 |
+| Healthy p99, ms; 150 are allowed | 2,245, 1,892, 1,409 | 954, 1,045, 1,131 | 2,277, 2,081, 1,589 |
+| Stall p99, ms; 400 are allowed | 634, 396, 432 | 366, 660, 403 | 799, 463, 463 |
+| Servers, µs per operation | 25.9, 23.7, 24.3 | 23.8, 23.1, 23.5 | 25.6, 22.4, 23.2 |
+| Load | 10.3, 9.2, 8.6 | 8.2, 8.5, 8.5 | 10.9, 9.1, 9.5 |
+| Agent | 5.4, 3.4, 3.8 | 3.7, 3.5, 3.7 | 5.3, 3.4, 3.6 |
+| Checker | 13.9, 12.5, 12.5 | 12.0, 12.6, 12.2 | 13.5, 11.8, 11.9 |
+| Load and faults, s; the limit is about 25 | 39.1, 33.3, 34.5 | 33.1, 33.4, 33.4 | 41.6, 34.6, 35.7 |
+| Idle cores meanwhile, % | 13, 12, 12 | 11, 12, 12 | 7, 10, 11 |
+| Check after the load, s; the limit is 0 | 21.2, 19.7, 15.3 | 12.6, 16.3, 13.9 | 19.2, 14.3, 12.3 |
+| Idle cores meanwhile, % | 60, 62, 58 | 58, 59, 59 | 56, 54, 58 |
+| Command to verdict, s | 67.8, 60.0, 57.0 | 52.6, 54.8, 53.5 | 70.0, 53.9, 56.4 |
+
+**The third build is not measurably better than the second.** Its [changes of the checker](checker-under-faults.md#shorter-serial-paths) show as 3% of that cost in the medians, which is within the noise.
+We had guessed that load processes, which were busy for two thirds of the time, delayed the healthy operations. With 16 they drop fewer arrivals in two runs of three, but cost a tenth more, and the healthy p99 is higher. The slowest healthy
+operation of each run spent under 3 ms in the load and 2.8 to 6.0 s in its client. They stay, because the runs at lower rates had them; no run compares the two counts on one VM.
+
+At lower rates `5d211938` ran once each, with a quarter of the faults. All other phases together took 2.8 to 3.5 s.
+
+| Operations per second | Seed | Verdict | Healthy p50; p99, ms | Stall p99, ms | Longest net latency, ms | Idle cores, % |
+|---|---|---|---|---|---|---|
+| 300,000 | 403 | `pass` | 6.1; 40 | 162 | 2,665 | 37 |
+| 400,000 | 401 | `pass` | 7.6; 112 | 224 | 2,470 | 30 |
+| 500,000 | 402 | `inconclusive`, only for its healthy p99 | 11.8; 276 | 299 | 3,568 | 22 |
+
+**What stands in the way.**
+
+- The sum is 47 µs per operation, where 40 are available. The service and the load alone take 35, or 28 cores.
+- The two busiest shards get 65,000 to 90,000 operations/s. In the seven runs without the high kernel time, the busiest one's main thread was saturated for 9 to 17 s of 33 to 36. Up to 1.3 million operations were pending, so we infer that the backlog of one outage lasts until the next, and causes the refusals.
+- The check gets about a quarter of its work done during the load, and then uses 13 to 14 cores, because each window waits for its busiest shard.
+
+A profile of 3 shards at 130,000 operations/s on 6 cores of a busy machine, with 50 failovers, has no large item left. Its shares are of all processes:
+
+| Work | Share, % | Largest parts |
+|---|---|---|
+| Servers' main threads | 40 | Copies 2.4, clearing of pages 1.6, no function of ours above 1.3 |
+| Checker | 25 | Cache misses on the state of pending operations |
+| Load | 15 | The lease cache 1.9, LZ4 of the history 0.9 |
+| Merge threads | 7 | Merges 2, indexing of tables 1.6 |
+| Crash records, the final scan and the replay | 6 | LZ4 2.3 |
+| Drives | 3.5 | The kernel 2.2 |
+
+So the agent, the followers and the system calls were left unchanged: no single change there would gain more than about 2%.
