@@ -151,6 +151,10 @@ impl AdmissionQueue {
     }
 
     pub fn push_batch(&mut self, batch: ReceivedBatch) {
+        // The last request of a backlog has waited too, so it does not show that the queue has drained.
+        if !self.has_ready_request() && batch.queue_time - batch.arrival_time < MIN_STANDING_DELAY {
+            self.standing_since = None;
+        }
         let is_rate_limited = !self.rate_limits.is_empty()
             && batch.iter_jobs().flatten().any(|job| self.rate_limits.contains_key(&job));
         self.unsorted_bytes += batch.compute_size();

@@ -162,3 +162,16 @@ fn job_that_fills_the_queue_leaves_room_for_a_small_one() {
     assert_eq!(fixture.count_by_connection(200), [0, 100]);
     assert!(!fixture.queue.has_ready_request() && fixture.queue.count_bytes() == 0);
 }
+
+#[test]
+fn saturation_ends_with_a_prompt_request_to_an_empty_queue() {
+    let mut fixture = Fixture::default();
+    fixture.send_requests(1, "a", 1);
+    fixture.queue.record_delay(fixture.now, MIN_STANDING_DELAY);
+    fixture.now = fixture.now + 2 * TARGET_DELAY;
+    fixture.send_requests(1, "a", 1);
+    assert!(fixture.queue.is_saturated(fixture.now));
+    assert_eq!(fixture.list_sequences(2), [1, 2]);
+    fixture.send_requests(1, "a", 1);
+    assert!(!fixture.queue.is_saturated(fixture.now));
+}
