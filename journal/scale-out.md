@@ -122,3 +122,7 @@ One of its three machines lost 35% of its time to the host.
 **The ordinary leaders are at their limit too, which the report did not show as saturation.** A two-core machine that led 13,000 to 18,000 operations/s for most of the run had used two thirds of both cores, or about 100 µs for each
 operation. Half of that was the server's, and most of the rest the tunnel's. Its main thread waited for a core for a quarter of the time. So shard 6, whose hosts took almost nothing, had not drained the backlog of the site's outage after 12 s.
 Meanwhile the followers, two thirds of all machines, used a quarter of their cores and hardly read their disks.
+
+## The highest rate that passes
+
+Leaders now hand over when their host takes their time. The question for the same 237 machines: at which rate does a quarter pass, and what does a server then carry?

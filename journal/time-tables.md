@@ -367,3 +367,7 @@ A profile of 3 shards at 130,000 operations/s on 6 cores of a busy machine, with
 | Drives | 3.5 | The kernel 2.2 |
 
 So the agent, the followers and the system calls were left unchanged: no single change there would gain more than about 2%.
+
+## The last runs on separate machines
+
+The questions for 48 four-core servers with 3 billion files: how long does the nightly take with the shorter final scan, how much of ten times the load is served, and which is the highest rate that passes?
