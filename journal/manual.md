@@ -16,7 +16,7 @@ over ten builds.
 
 ## The choice
 
-`docs/manual/` has one page for each task, and about 14,000 words. `docs/spec/` keeps the former page names, so a citation changed only by its directory.
+`docs/manual/` has one page for each task, and about 14,500 words. `docs/spec/` keeps the former page names, so a citation changed only by its directory.
 A procedure, an example or a piece of advice is in the manual. A promise, a limit or a format is in the specification, and the manual links to it.
 
 The specification still has about 70,000 words. Its longest paragraphs became lists and tables, which made them easier to check but no shorter. Three
@@ -28,5 +28,6 @@ Comparing the pages with the code found statements that had become wrong:
 - "The first five cause no client error" counted the rows of a table that had since gained two.
 - The comparison with Lustre's tests said that the service has no layouts, locks or inherited stripe counts.
 - The store's readers were said to see only saved records.
+- A replica was said to apply at most 1,024 entries in one iteration, and applies 4,096.
 
 `tests/docs.rs` runs the manual's `sh` blocks. Examples that need root, FUSE, several machines or a mutant are `text` blocks, which no test runs.
