@@ -314,3 +314,9 @@ The audit's owner read these diffs, and ran none of the scripts.
 | Change | Reason | Finding |
 |---|---|---|
 | The `flush-failure` case of `fault_without_an_effect_is_ineffective` turns the leases off. | It needs a load without a flush. Lookups under leases log markers, which with seed 1 had all preceded the fault. Later ones made the fault effective, and rightly so. | A second reader found it as strict: the seed and the assertions are unchanged, and the load again writes nothing (read). |
+
+## The promise audit and `ESTALE`
+
+| Change | Finding |
+|---|---|
+| The check of paths accepts `ESTALE` on a mount if a directory on the path moved during the call. Before, any `ESTALE` was a panic. | **Weaker,** down to the documented exception (WRONG-17), which `7c3aa55b` had too. One run failed with it, and the panic lost its record, so **it is not known whether that call met the condition.** Any other `ESTALE` is now a violation with its evidence, and a new negative control shows that. |

@@ -15,14 +15,14 @@ use crate::pins::check_pins;
 use crate::record::{
     Call, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
 };
-use crate::walks::{Resolution, SYMLINK_NAME, Tree, check_resolutions};
+use crate::walks::{PathError, Resolution, SYMLINK_NAME, Tree, check_resolutions};
 
 const PINNED_ID: InodeId = InodeId(2);
 const EMPTY_PINNED_FILE: Reply = Reply::Counts { link_count: 0, size: 0 };
 
 type Damage = fn(&mut Record);
 
-const CONTROLS: [(&str, Check, Damage); 48] = [
+const CONTROLS: [(&str, Check, Damage); 49] = [
     ("truncation of a removed directory", checks::check_linearizability, |record| {
         replace_with_pin(record, true, Request::SetSize(PINNED_ID, 1), Ok(Reply::Inode(PINNED_ID)));
     }),
@@ -178,6 +178,12 @@ const CONTROLS: [(&str, Check, Damage); 48] = [
     }),
     ("path through a replaced symlink", check_resolutions, |record| {
         insert_unnoticed_change(record, |tree| tree.symlink_target += 1);
+    }),
+    ("ESTALE during a chmod", check_resolutions, |record| {
+        insert_unnoticed_change(record, |tree| _ = tree.private_directories.insert(tree.root));
+        let end = record.paths.resolutions[0].end;
+        (record.paths.changes[1].end, record.paths.resolutions[0].result) =
+            (end, Err(PathError::Stale));
     }),
     ("pipelined requests in reverse order", checks::check_pipelines, |record| {
         get_history(record, Workload::SyncPipeline).calls.chunks_mut(2).for_each(<[_]>::reverse);

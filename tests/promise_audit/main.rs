@@ -384,7 +384,11 @@ fn assert_coverage(record: &Record) {
         let error_count =
             resolutions.iter().filter(|resolution| resolution.result.is_err()).count();
         let (interface, count) = (resolutions[0].interface, resolutions.len());
-        println!("path resolutions, {interface}: {count}, with {error_count} errors");
+        let is_stale = |it: &&walks::Resolution| matches!(it.result, Err(walks::PathError::Stale));
+        let stale_count = resolutions.iter().filter(is_stale).count();
+        println!(
+            "path resolutions, {interface}: {count}, with {error_count} errors and {stale_count} of those ESTALE"
+        );
     }
     println!("calls that found a pin: {}", pins::list_pinned_calls(record).unwrap().len());
     println!("calls on mounts: {}", count_calls(&|call| call.interface == Interface::Mount));

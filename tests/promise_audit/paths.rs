@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use flushline_client::{
-    AttributeChanges, Client, Credentials, Errno, Error, FinalSymlink, InodeId, Layout, Name,
+    AttributeChanges, Client, Credentials, Errno, FinalSymlink, InodeId, Layout, Name,
 };
 use flushline_random::Random;
 use serde_json::json;
@@ -22,7 +22,7 @@ use crate::Environment;
 use crate::common::{BackgroundProcess, TIMEOUT};
 use crate::interfaces::{parse_batch_error, parse_batch_id, parse_io_error};
 use crate::record::{EntryKey, Recorder, Reply, Request, format_name};
-use crate::walks::{Change, PathHistory, Resolution, SYMLINK_NAME, Tree};
+use crate::walks::{Change, PathError, PathHistory, Resolution, SYMLINK_NAME, Tree};
 
 const ROOT_NAME: &str = "paths";
 const DEPTH: usize = 3;
@@ -64,9 +64,9 @@ impl Reader {
         environment: &Environment,
         path: &str,
         is_create: bool,
-    ) -> Result<InodeId, Error> {
+    ) -> Result<InodeId, PathError> {
         let absolute_path = format!("/{path}");
-        match self {
+        let result = match self {
             Self::Library(client) => environment.runtime.block_on(async {
                 Ok(if is_create {
                     client.create_file(absolute_path, 0o644).await?.value.id
@@ -88,9 +88,13 @@ impl Reader {
                 } else {
                     path.metadata()
                 };
-                result
-                    .map(|metadata| InodeId(metadata.ino()))
-                    .map_err(|error| parse_io_error(&error))
+                match result {
+                    Ok(metadata) => Ok(InodeId(metadata.ino())),
+                    Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => {
+                        return Err(PathError::Stale);
+                    }
+                    Err(error) => Err(parse_io_error(&error)),
+                }
             }
             Self::UnprivilegedMount(mountpoint, shell) => {
                 writeln!(
@@ -100,6 +104,7 @@ impl Reader {
                 )
                 .unwrap();
                 match shell.read_line(TIMEOUT).expect("stat did not return") {
+                    line if line.ends_with("Stale file handle") => return Err(PathError::Stale),
                     line if line.ends_with("Permission denied") => Err(Errno::EACCES.into()),
                     line if line.ends_with("No such file or directory") => {
                         Err(Errno::ENOENT.into())
@@ -109,7 +114,8 @@ impl Reader {
                     )),
                 }
             }
-        }
+        };
+        result.map_err(PathError::Client)
     }
 }
 

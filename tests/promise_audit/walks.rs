@@ -30,6 +30,16 @@ impl Tree {
         names.push(key.1);
         names
     }
+
+    /// Returns the entries of the directories that a walk of `names` passes.
+    fn list_walked_entries(&self, names: &[u64]) -> Vec<(EntryKey, InodeId)> {
+        let walk_step = |directory: &mut InodeId, &name: &u64| {
+            let key = (*directory, if name == SYMLINK_NAME { self.symlink_target } else { name });
+            *directory = *self.entries.get(&key)?;
+            Some((key, *directory))
+        };
+        names.iter().scan(self.root, walk_step).collect()
+    }
 }
 
 /// A mutation, and the state after it.
@@ -40,6 +50,13 @@ pub struct Change {
     pub tree: Tree,
 }
 
+#[derive(Clone, Debug)]
+pub enum PathError {
+    Client(Error),
+    /// `ESTALE` on a mount.
+    Stale,
+}
+
 /// A stat of the directory `names`, or a create of `file_name` in it.
 #[derive(Clone, Debug)]
 pub struct Resolution {
@@ -48,14 +65,14 @@ pub struct Resolution {
     pub names: Vec<u64>,
     pub file_name: Option<u64>,
     /// The directory that the call reached.
-    pub result: Result<InodeId, Error>,
+    pub result: Result<InodeId, PathError>,
     pub start: Instant,
     pub end: Instant,
 }
 
 impl Resolution {
     fn has_errno(&self, expected: Errno) -> bool {
-        matches!(self.result, Err(Error::Errno(errno)) if errno == expected)
+        matches!(self.result, Err(PathError::Client(Error::Errno(errno))) if errno == expected)
     }
 }
 
@@ -105,10 +122,20 @@ fn can_walk(
     })
 }
 
+/// Whether one of `changes` after the first has moved a directory that is on the path `names` in one of their
+/// states. Only then does `docs/spec/client.md` allow `ESTALE`.
+fn has_moved_on_path(names: &[u64], changes: &[Change]) -> bool {
+    let mut entries = changes.iter().flat_map(|change| change.tree.list_walked_entries(names));
+    entries.any(|(key, id)| changes.iter().any(|it| it.tree.entries.get(&key) != Some(&id)))
+}
+
 pub fn check_resolutions(record: &Record) -> Result<()> {
     for resolution in &record.paths.resolutions {
         let changes = record.paths.select_changes(resolution);
-        let is_valid = can_walk(resolution, changes[0].tree.root, &resolution.names, changes);
+        let is_valid = match resolution.result {
+            Err(PathError::Stale) => has_moved_on_path(&resolution.names, changes),
+            _ => can_walk(resolution, changes[0].tree.root, &resolution.names, changes),
+        };
         ensure!(is_valid, "no walk explains {resolution:?}; changes: {changes:?}");
     }
     Ok(())
