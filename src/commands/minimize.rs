@@ -36,7 +36,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value = "500")]
     max_seeds: NonZeroUsize,
 
-    /// Stop after this time, and print the shortest scenario so far; each seed gets a third of it
+    /// Stop after this time, and print the shortest scenario so far
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u32,
 
@@ -63,7 +63,9 @@ impl Arguments {
             );
         }
         let deadline = start_time + Duration::from_secs(self.timeout.into());
-        let minimizer = Minimizer { rule, mutant, deadline };
+        let accepts_whole_promise = self.violation == Some(rule.promise().to_string());
+        let minimizer = Minimizer { rule, accepts_whole_promise, mutant, deadline };
+        let name = self.violation.clone().unwrap_or_else(|| rule.to_string());
         let thread_count = self.jobs.map_or(0, usize::from);
         rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
         let (mut passed_count, mut failed_count) = (0, 0);
@@ -71,7 +73,7 @@ impl Arguments {
             SeedEvent::Passed => passed_count += 1,
             SeedEvent::NotReproduced => {
                 failed_count += 1;
-                eprintln!("seed {seed} breaks {rule}, but its transcription as a scenario did not");
+                eprintln!("seed {seed} breaks {name}, but its transcription as a scenario did not");
             }
             SeedEvent::Reproduced { step_count } => {
                 let elapsed_s = start_time.elapsed().as_secs_f64();
@@ -81,10 +83,11 @@ impl Arguments {
         let reproducer = minimizer
             .find_reproducer(&campaign, self.max_seeds.get(), report_event)
             .map_err(reject_input)?;
-        let Some(Reproducer { script, seed, original_step_count, has_timed_out, .. }) = reproducer
+        let Some(Reproducer { script, rule, seed, original_step_count, has_timed_out }) =
+            reproducer
         else {
             eprintln!(
-                "no reproducer found: {failed_count} of {} simulated seeds break {rule}; \
+                "no reproducer found: {failed_count} of {} simulated seeds break {name}; \
                  --max-seeds and --timeout extend the search",
                 passed_count + failed_count
             );

@@ -3,7 +3,7 @@
 use flushline_campaign::{Action, BackupStep};
 use flushline_client_core::{AUTOMATIC_ID, is_placeholder, select_shard};
 use flushline_history::{ClientEvent, Event, ServerEvent, Source};
-use flushline_protocol::{ClientId, Durability, Operation, RequestId, Timestamp};
+use flushline_protocol::{ClientId, Durability, Operation, ReplicaId, RequestId, Timestamp};
 
 #[derive(Clone, Debug)]
 pub enum RunInput {
@@ -19,6 +19,8 @@ pub enum RunInput {
     Backup {
         killed_at: Option<BackupStep>,
     },
+    /// Gives the targets of later faults their roles.
+    NewLeader(ReplicaId),
 }
 
 /// In time order.
@@ -71,6 +73,10 @@ impl InputTrace {
                     _ => None,
                 });
                 return armed_points.expect("an action armed the crash point").push(point);
+            }
+            Event::Server(ServerEvent::StartedLeading { .. }) => {
+                let Source::Server(replica) = source else { return };
+                RunInput::NewLeader(replica)
             }
             _ => return,
         };

@@ -26,35 +26,46 @@ pub use search::{Reproducer, SeedEvent};
 pub struct Minimizer {
     /// The rule that every accepted candidate breaks.
     pub rule: Rule,
+    /// Whether a seed that does not break `rule` is reduced for another rule of the same promise.
+    pub accepts_whole_promise: bool,
     pub mutant: Option<Mutant>,
     /// No candidate starts after it.
     pub deadline: Instant,
 }
 
+/// The result of simulating one seed of the campaign.
+struct SimulatedSeed {
+    input_count: usize,
+    /// The rule that the seed breaks, and its operations and faults up to that violation.
+    transcription: Option<(Rule, Script)>,
+}
+
 impl Minimizer {
-    /// If `seed` breaks the rule, returns its operations and faults up to the violation.
     fn transcribe_seed(
         &self,
         campaign: &Campaign,
         seed: u64,
-    ) -> Result<Option<Script>, CampaignError> {
+    ) -> Result<SimulatedSeed, CampaignError> {
         let options = RunOptions { mutant: self.mutant, ..RunOptions::default() };
         let (report, inputs) = record_inputs(campaign, seed, &options)?;
-        let Some(violation) =
-            report.violations.iter().find(|violation| violation.rule == self.rule)
-        else {
-            return Ok(None);
+        let input_count = inputs.0.len();
+        let is_accepted = |rule: Rule| {
+            rule == self.rule || self.accepts_whole_promise && rule.promise() == self.rule.promise()
+        };
+        let violations = report.violations.iter().filter(|violation| is_accepted(violation.rule));
+        let Some(violation) = violations.min_by_key(|violation| violation.rule != self.rule) else {
+            return Ok(SimulatedSeed { input_count, transcription: None });
         };
         let campaign = campaign.resolve(seed)?;
         let mut script = transcribe::transcribe_inputs(&campaign, inputs, violation.time);
         let is_lease_rule = matches!(
-            self.rule,
+            violation.rule,
             Rule::StaleCachedRead | Rule::EarlyLeaseGrant | Rule::OpenFileDeleted
         );
         if is_lease_rule || self.mutant.is_some_and(Mutant::needs_leases) {
             script.enable_leases();
         }
-        Ok(Some(script))
+        Ok(SimulatedSeed { input_count, transcription: Some((violation.rule, script)) })
     }
 
     fn has_timed_out(&self) -> bool {

@@ -3,7 +3,7 @@
 //! Any edit shifts all later random latencies, so a candidate can lose a violation that it is still
 //! able to produce. When no edit succeeds, the same edits are therefore tried with more seeds.
 
-use std::ops::{ControlFlow, Range, RangeInclusive};
+use std::ops::Range;
 use std::path::Path;
 
 use flushline_checker::Rule;
@@ -13,14 +13,16 @@ use rayon::prelude::*;
 use crate::minimize::script::{Command, ScriptStep};
 use crate::minimize::{Minimizer, Script};
 
-/// How many seeds an unreduced script gets to break the rule, and how many steps they run in total.
-const REPRODUCTION_SEED_COUNTS: RangeInclusive<usize> = 8..=64;
-const REPRODUCTION_STEP_COUNT: usize = 16_384;
 const MIN_SUFFIX_LENGTH: usize = 32;
-/// A shorter script counts as this many steps, because each run also starts and checks a cluster.
-pub(crate) const MIN_RUN_COST_STEPS: usize = 256;
+const MAX_SUFFIX_SEED_COUNT: usize = 64;
+/// Starting and checking a cluster takes about as long as this many steps.
+const RUN_START_COST: usize = 96;
 /// The seeds per candidate in successive rounds.
 const ROUND_SEED_COUNTS: [u64; 3] = [1, 4, 16];
+/// Unused setup affects only the timing, so some seed is likely to break the rule without it.
+const UNUSED_SETUP_SEED_COUNT: u64 = 16;
+/// The seeds per candidate for the edits that do not remove steps.
+const SIMPLIFICATION_SEED_COUNT: u64 = 4;
 
 /// A candidate with a leak would otherwise spend nearly all its time waiting for an idle cluster.
 const SHORT_IDLE_TIMEOUT_S: f64 = 4.0;
@@ -31,119 +33,245 @@ enum Timeouts {
     Short,
 }
 
-/// Changes the steps in a range. Returns false if there is nothing to change.
-type StepEdit = fn(&mut Script, Range<usize>) -> bool;
+/// Changes the steps or the settings in a range. Returns false if there is nothing to change.
+type Edit = fn(&mut Script, Range<usize>) -> bool;
+
+const STEP_EDITS: [Edit; 3] = [remove_steps, remove_commands, remove_delays];
+
+/// A script that breaks the rule, and the position at which its delta debugging continues.
+pub(crate) struct Reduction {
+    pub script: Script,
+    /// In `ROUND_SEED_COUNTS`.
+    round_index: usize,
+    /// In `STEP_EDITS`.
+    edit_index: usize,
+    chunk_size: usize,
+    /// The steps before this index have not had the current edit yet.
+    end_index: usize,
+    /// At the start of the current sweep over all chunk sizes.
+    previous_step_count: usize,
+}
+
+impl Reduction {
+    pub fn new(script: Script) -> Self {
+        Self {
+            round_index: 0,
+            edit_index: 0,
+            chunk_size: script.steps.len().next_power_of_two(),
+            end_index: script.steps.len(),
+            previous_step_count: script.count_steps(),
+            script,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.round_index == ROUND_SEED_COUNTS.len()
+    }
+
+    fn start_next_pass(&mut self) {
+        self.end_index = self.script.steps.len();
+        self.edit_index = (self.edit_index + 1) % STEP_EDITS.len();
+        if self.edit_index == 0 {
+            self.chunk_size /= 2;
+        }
+        if self.chunk_size == 0 {
+            let has_shrunk = self.script.count_steps() < self.previous_step_count;
+            let round_index = self.round_index + usize::from(!has_shrunk);
+            *self = Self { round_index, ..Self::new(self.script.clone()) };
+        }
+    }
+}
+
+/// Limits work by the steps of its runs. Unlike time, that is independent of the machine.
+pub(crate) struct Budget {
+    pub spent_cost: usize,
+    /// No candidate starts once `spent_cost` has reached it.
+    max_cost: usize,
+}
+
+impl Budget {
+    pub fn new(max_cost: usize) -> Self {
+        Self { spent_cost: 0, max_cost }
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.spent_cost >= self.max_cost
+    }
+}
+
+enum SearchResult {
+    /// The index of a candidate that breaks the rule, and that candidate with its seed.
+    Found(usize, Script),
+    NotFound,
+    /// The budget or the deadline ended the search before the candidate with this index.
+    Interrupted(usize),
+}
 
 impl Minimizer {
     /// Returns a suffix of `script`, with its setup and a seed under which it breaks the rule.
     ///
     /// Most violations need only the last fault. A short suffix can try many seeds in the time of one
-    /// run of the whole script.
-    pub(crate) fn reproduce_violation(&self, script: &Script) -> Option<Script> {
+    /// run of the whole script. All lengths get equal shares of `budget`, and at least one run. Each
+    /// `attempt_index` has its own seeds, and an odd one keeps the whole setup.
+    pub(crate) fn reproduce_violation(
+        &self,
+        script: &Script,
+        attempt_index: u32,
+        budget: &mut Budget,
+    ) -> Option<Script> {
         let is_setup = |step: &&ScriptStep| matches!(*step.command, Command::Setup(_));
         let setup_count = script.steps.iter().take_while(is_setup).count();
         let max_length = script.steps.len() - setup_count;
         let lengths = std::iter::successors(Some(MIN_SUFFIX_LENGTH), |length| Some(length * 2));
-        lengths.take_while(|&length| length < max_length).chain([max_length]).find_map(|length| {
+        let lengths = lengths.take_while(|&length| length < max_length).chain([max_length]);
+        let cost_per_length = budget.max_cost / lengths.clone().count();
+        budget.max_cost = usize::MAX;
+        lengths.into_iter().find_map(|length| {
             let mut suffix = script.clone();
             suffix.steps.drain(setup_count..script.steps.len() - length);
-            let seed_count = (REPRODUCTION_STEP_COUNT / suffix.steps.len())
-                .clamp(*REPRODUCTION_SEED_COUNTS.start(), *REPRODUCTION_SEED_COUNTS.end());
-            let (_, found) = self.find_failing(1, seed_count as u64, |_| Some(suffix.clone()))?;
-            self.is_confirmed(&found).then_some(found)
+            suffix.seed = u64::from(attempt_index) * MAX_SUFFIX_SEED_COUNT as u64;
+            if attempt_index.is_multiple_of(2) {
+                suffix.remove_unused_setup();
+            }
+            let seed_count =
+                (cost_per_length / estimate_run_cost(&suffix)).clamp(1, MAX_SUFFIX_SEED_COUNT);
+            self.find_failing_seed(&suffix, seed_count as u64, budget)
+                .filter(|found| self.is_confirmed(found))
         })
     }
 
-    /// `script` must break the rule, and so does the result. Returns `Break` instead of starting a
-    /// pass that executes more than `max_pass_steps` steps in all its runs.
-    pub(crate) fn reduce_script(
-        &self,
-        mut script: Script,
-        max_pass_steps: usize,
-        mut report_progress: impl FnMut(&Script),
-    ) -> ControlFlow<Script, Script> {
-        for seed_count in ROUND_SEED_COUNTS {
-            loop {
-                let previous_step_count = script.count_steps();
-                let mut chunk_size = script.steps.len().next_power_of_two();
-                while chunk_size > 0 {
-                    let chunk_count = script.steps.len().div_ceil(chunk_size);
-                    let run_count = chunk_count * seed_count as usize;
-                    if run_count * script.steps.len().max(MIN_RUN_COST_STEPS) > max_pass_steps {
-                        return ControlFlow::Break(script);
-                    }
-                    for edit in [remove_steps, remove_commands, remove_delays] {
-                        self.edit_chunks(&mut script, edit, chunk_size, seed_count);
-                    }
-                    chunk_size /= 2;
+    /// Continues `reduction` until it is complete or `budget` is exhausted. The budget is renewed
+    /// whenever the script has shrunk to a half.
+    pub(crate) fn reduce_script(&self, reduction: &mut Reduction, budget: &mut Budget) {
+        let (renewal_cost, mut renewal_length) =
+            (budget.max_cost, reduction.script.steps.len() / 2);
+        while !reduction.is_complete() && !budget.is_exhausted() && !self.has_timed_out() {
+            let Reduction { chunk_size, end_index, .. } = *reduction;
+            let (edit, seed_count) =
+                (STEP_EDITS[reduction.edit_index], ROUND_SEED_COUNTS[reduction.round_index]);
+            let get_boundary = |index: usize| end_index.saturating_sub(index * chunk_size);
+            match self.find_chunk(
+                &reduction.script,
+                edit,
+                end_index,
+                chunk_size,
+                seed_count,
+                budget,
+            ) {
+                SearchResult::Found(index, script) => {
+                    (reduction.script, reduction.end_index) = (script, get_boundary(index + 1));
                 }
-                if script.count_steps() >= previous_step_count {
-                    break;
+                SearchResult::Interrupted(index) => reduction.end_index = get_boundary(index),
+                SearchResult::NotFound => {
+                    let mut candidate = reduction.script.clone();
+                    if reduction.edit_index == STEP_EDITS.len() - 1
+                        && candidate.remove_unused_setup()
+                        && let Some(script) =
+                            self.find_failing_seed(&candidate, UNUSED_SETUP_SEED_COUNT, budget)
+                    {
+                        reduction.script = script;
+                    }
+                    reduction.start_next_pass();
                 }
-                report_progress(&script);
+            }
+            if reduction.script.steps.len() <= renewal_length {
+                renewal_length = reduction.script.steps.len() / 2;
+                budget.max_cost = budget.spent_cost + renewal_cost;
             }
         }
-        let seed_count = ROUND_SEED_COUNTS[ROUND_SEED_COUNTS.len() - 1];
-        self.edit_chunks(&mut script, round_delays, 1, seed_count);
-        self.reduce_settings(&mut script, seed_count);
-        ControlFlow::Continue(script)
     }
 
-    /// Applies `edit` to each chunk for which the violation remains. It starts at the end, because
-    /// an edit leaves the run before it unchanged.
-    fn edit_chunks(&self, script: &mut Script, edit: StepEdit, chunk_size: usize, seed_count: u64) {
-        let mut end = script.steps.len();
-        loop {
-            let get_boundary = |index: usize| end.saturating_sub(index * chunk_size);
-            let build_candidate = |index| {
-                let mut candidate = script.clone();
-                edit(&mut candidate, get_boundary(index + 1)..get_boundary(index))
-                    .then_some(candidate)
-            };
-            let found = self.find_failing(end.div_ceil(chunk_size), seed_count, build_candidate);
-            let Some((index, reduced)) = found else { return };
-            (*script, end) = (reduced, get_boundary(index + 1));
+    /// Removes settings and shards, and rounds delays.
+    pub(crate) fn simplify_script(&self, script: &mut Script) {
+        for chunk_size in [script.settings.len().max(1), 8, 1] {
+            self.edit_chunks(script, remove_settings, script.settings.len(), chunk_size);
         }
+        self.edit_chunks(script, remove_last_shard, usize::from(script.cluster.shards) - 1, 1);
+        self.edit_chunks(script, round_delays, script.steps.len(), 1);
     }
 
-    fn reduce_settings(&self, script: &mut Script, seed_count: u64) {
-        while let Some((_, reduced)) =
-            self.find_failing(script.settings.len() + 1, seed_count, |index| {
-                let mut candidate = script.clone();
-                if index < script.settings.len() {
-                    candidate.settings.remove(index);
-                } else {
-                    candidate.cluster.shards -= 1;
-                }
-                Some(candidate)
-            })
+    /// Applies `edit` to each chunk before `end_index` for which the violation remains.
+    fn edit_chunks(
+        &self,
+        script: &mut Script,
+        edit: Edit,
+        mut end_index: usize,
+        chunk_size: usize,
+    ) {
+        let budget = &mut Budget::new(usize::MAX);
+        while let SearchResult::Found(index, edited) =
+            self.find_chunk(script, edit, end_index, chunk_size, SIMPLIFICATION_SEED_COUNT, budget)
         {
-            *script = reduced;
+            (*script, end_index) = (edited, end_index.saturating_sub((index + 1) * chunk_size));
         }
     }
 
-    /// Returns the candidate with the lowest index that breaks the rule, under its own seed or one
-    /// of the next `seed_count - 1`.
+    /// Finds a chunk with whose `edit` the violation remains. Chunks are counted backwards from
+    /// `end_index`, because an edit leaves the run before it unchanged.
+    fn find_chunk(
+        &self,
+        script: &Script,
+        edit: Edit,
+        end_index: usize,
+        chunk_size: usize,
+        seed_count: u64,
+        budget: &mut Budget,
+    ) -> SearchResult {
+        let get_boundary = |index: usize| end_index.saturating_sub(index * chunk_size);
+        let candidates = (0..end_index.div_ceil(chunk_size)).filter_map(|index| {
+            let mut candidate = script.clone();
+            edit(&mut candidate, get_boundary(index + 1)..get_boundary(index))
+                .then_some((index, candidate))
+        });
+        self.find_failing(candidates, seed_count, budget)
+    }
+
+    fn find_failing_seed(
+        &self,
+        script: &Script,
+        seed_count: u64,
+        budget: &mut Budget,
+    ) -> Option<Script> {
+        match self.find_failing([(0, script.clone())].into_iter(), seed_count, budget) {
+            SearchResult::Found(_, script) => Some(script),
+            SearchResult::NotFound | SearchResult::Interrupted(_) => None,
+        }
+    }
+
+    /// Finds the first candidate that breaks the rule, under its own seed or one of the next
+    /// `seed_count - 1`. `budget` pays only for the runs that a single thread would make.
     fn find_failing(
         &self,
-        candidate_count: usize,
+        candidates: impl Iterator<Item = (usize, Script)>,
         seed_count: u64,
-        build_candidate: impl Fn(usize) -> Option<Script> + Sync,
-    ) -> Option<(usize, Script)> {
-        let attempts: Vec<_> = (0..candidate_count)
-            .flat_map(|index| (0..seed_count).map(move |seed_offset| (index, seed_offset)))
-            .collect();
-        // Batches keep all threads on the lowest indexes.
-        attempts
-            .chunks(rayon::current_num_threads())
-            .take_while(|_| !self.has_timed_out())
-            .find_map(|batch| {
-                batch.par_iter().find_map_first(|&(index, seed_offset)| {
-                    let mut candidate = build_candidate(index)?;
-                    candidate.seed += seed_offset;
-                    self.breaks_rule(&candidate, Timeouts::Short).then_some((index, candidate))
-                })
+        budget: &mut Budget,
+    ) -> SearchResult {
+        let mut attempts = candidates.flat_map(|(index, candidate)| {
+            (0..seed_count).map(move |seed_offset| {
+                let seed = candidate.seed + seed_offset;
+                (index, seed_offset, Script { seed, ..candidate.clone() })
             })
+        });
+        loop {
+            // Batches keep all threads on the lowest indexes.
+            let batch: Vec<_> = attempts.by_ref().take(rayon::current_num_threads()).collect();
+            let Some(&(first_index, ..)) = batch.first() else { return SearchResult::NotFound };
+            if self.has_timed_out() {
+                return SearchResult::Interrupted(first_index);
+            }
+            let failing_position = batch
+                .par_iter()
+                .position_first(|(.., candidate)| self.breaks_rule(candidate, Timeouts::Short));
+            for (position, (index, seed_offset, candidate)) in batch.into_iter().enumerate() {
+                if seed_offset == 0 && budget.is_exhausted() {
+                    return SearchResult::Interrupted(index);
+                }
+                budget.spent_cost += estimate_run_cost(&candidate);
+                if failing_position == Some(position) {
+                    return SearchResult::Found(index, candidate);
+                }
+            }
+        }
     }
 
     /// Whether a script that the search has accepted also breaks the rule as `flushline scenario` runs it.
@@ -167,6 +295,21 @@ impl Minimizer {
         let is_broken = |rule| violations.iter().any(|violation| violation.rule == rule);
         is_broken(expected) && !is_broken(Rule::ScenarioResult)
     }
+}
+
+fn estimate_run_cost(script: &Script) -> usize {
+    RUN_START_COST + script.steps.len()
+}
+
+fn remove_settings(script: &mut Script, range: Range<usize>) -> bool {
+    script.settings.drain(range).count() > 0
+}
+
+/// `range` ends at the index of the shard, which must be the last.
+fn remove_last_shard(script: &mut Script, range: Range<usize>) -> bool {
+    let is_last = range.end + 1 == usize::from(script.cluster.shards);
+    script.cluster.shards -= u16::from(is_last);
+    is_last
 }
 
 fn remove_steps(script: &mut Script, range: Range<usize>) -> bool {

@@ -2,14 +2,17 @@
 //!
 //! Steps refer to the inodes, names and clients of the recorded run. Paths and short names are
 //! assigned only when the text is written, so removing a `mkdir` moves the directory's content to
-//! its nearest remaining ancestor instead of invalidating it.
+//! its nearest remaining ancestor instead of invalidating it. Replicas are renumbered then too, so a
+//! fault of a leader still hits the leader after the earlier failovers are removed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
 use flushline_campaign::ClusterConfig;
-use flushline_protocol::{ClientId, InodeId, LEADER_LEASE_DURATION, Name, ReplicaId};
+use flushline_protocol::{
+    ClientId, InodeId, LEADER_LEASE_DURATION, Name, ReplicaId, ReplicaIndex, ShardId,
+};
 
 const DAMAGING_WORDS: &[&str] =
     &["--empty-disk", "--old-disk", "corrupt-block", "flip-bit", "fail-read"];
@@ -30,7 +33,12 @@ pub(crate) enum Command {
     /// Creates a part of the initial namespace, and waits for the result.
     Setup(Vec<Word>),
     Client(ClientId, Vec<Word>),
-    Fault(ReplicaId, String),
+    Fault {
+        replica: ReplicaId,
+        text: String,
+        /// The leader of the replica's shard in the recorded run, if the step starts a fault.
+        leader: Option<ReplicaIndex>,
+    },
     /// A line without a subject.
     Cluster(String),
     /// Marks the time of the violation, until which the faults last.
@@ -67,7 +75,7 @@ impl Script {
     pub fn damages_majority(&self) -> bool {
         let is_damaged = |replica: &ReplicaId| {
             self.steps.iter().any(|step| {
-                matches!(&*step.command, Command::Fault(id, text)
+                matches!(&*step.command, Command::Fault { replica: id, text, .. }
                     if id == replica && DAMAGING_WORDS.iter().any(|word| text.contains(word)))
             })
         };
@@ -87,6 +95,43 @@ impl Script {
             .for_each(|step| step.delay_us += LEADER_LEASE_DURATION.as_micros() as u64);
     }
 
+    /// Removes the setup of each entry that no other step uses. Returns whether there was one.
+    pub(crate) fn remove_unused_setup(&mut self) -> bool {
+        let (mut inodes, mut entries) = (BTreeSet::new(), BTreeSet::new());
+        let previous_length = self.steps.len();
+        // A step uses only what earlier steps create.
+        self.steps.reverse();
+        self.steps.retain(|step| {
+            let words = match &*step.command {
+                Command::Setup(words) => {
+                    let is_used = |word: &Word| {
+                        matches!(word, Word::NewEntry(key, inode)
+                            if entries.contains(key) || inodes.contains(inode))
+                    };
+                    if !words.iter().any(is_used) {
+                        return false;
+                    }
+                    words
+                }
+                Command::Client(_, words) => words,
+                Command::Fault { .. } | Command::Cluster(_) | Command::End => return true,
+            };
+            for word in words {
+                match word {
+                    Word::Text(_) => {}
+                    Word::Inode(inode) => _ = inodes.insert(*inode),
+                    Word::Entry(key) | Word::NewEntry(key, _) => {
+                        inodes.insert(key.0);
+                        entries.insert(key.clone());
+                    }
+                }
+            }
+            true
+        });
+        self.steps.reverse();
+        self.steps.len() < previous_length
+    }
+
     fn format_steps(&self) -> Vec<String> {
         let mut names = ShortNames {
             parents: &self.parents,
@@ -94,9 +139,11 @@ impl Script {
             entries: BTreeMap::new(),
         };
         let (mut lines, mut clients) = (Vec::new(), BTreeMap::new());
+        let leaders = self.find_first_leaders();
         let is_same_fault = |first: &ScriptStep, second: &ScriptStep| {
             matches!((&*first.command, &*second.command),
-                (Command::Fault(_, first), Command::Fault(_, next)) if first == next && second.delay_us == 0)
+                (Command::Fault { text: first, .. }, Command::Fault { text: next, .. })
+                    if first == next && second.delay_us == 0)
         };
         for steps in self.steps.chunk_by(is_same_fault) {
             if steps[0].delay_us > 0 {
@@ -111,19 +158,41 @@ impl Script {
                     .map(|text| format!("c{}: {text}", assign_number(&mut clients, *client))),
                 Command::Cluster(line) => Some(line.clone()),
                 Command::End => None,
-                Command::Fault(_, text) => {
-                    Some(format!("{}: try {text}", self.format_replicas(steps)))
+                Command::Fault { text, .. } => {
+                    Some(format!("{}: try {text}", self.format_replicas(steps, &leaders)))
                 }
             });
         }
         lines
     }
 
-    fn format_replicas(&self, steps: &[ScriptStep]) -> String {
-        let is_target = |replica: &ReplicaId| {
-            steps
-                .iter()
-                .any(|step| matches!(&*step.command, Command::Fault(id, _) if id == replica))
+    /// Returns the recorded leader of each shard at the shard's first fault.
+    fn find_first_leaders(&self) -> BTreeMap<ShardId, ReplicaIndex> {
+        let mut leaders = BTreeMap::new();
+        for step in &self.steps {
+            if let Command::Fault { replica, leader: Some(leader), .. } = *step.command {
+                leaders.entry(replica.shard).or_insert(leader);
+            }
+        }
+        leaders
+    }
+
+    /// Rotates the indexes in each shard, so that its entry in `leaders` becomes the preferred
+    /// leader, which wins the first election.
+    fn format_replicas(
+        &self,
+        steps: &[ScriptStep],
+        leaders: &BTreeMap<ShardId, ReplicaIndex>,
+    ) -> String {
+        let is_target = |&ReplicaId { shard, index }: &ReplicaId| {
+            let count = self.cluster.replicas;
+            let preferred = shard.get_preferred_leader(count);
+            let leader = leaders.get(&shard).unwrap_or(&preferred);
+            let index = ReplicaIndex((index.0 + leader.0 + count - preferred.0) % count);
+            steps.iter().any(|step| {
+                matches!(*step.command, Command::Fault { replica, .. }
+                    if replica == ReplicaId { shard, index })
+            })
         };
         let mut targets = Vec::new();
         for shard in self.cluster.list_shards() {
@@ -223,12 +292,43 @@ mod tests {
     }
 
     #[test]
+    fn only_used_entries_and_their_ancestors_keep_their_setup() {
+        let build_key = |parent, name| (parent, Name::new(name).unwrap());
+        let build_setup = |parent, name, id| {
+            Command::Setup(vec![Word::NewEntry(build_key(parent, name), InodeId(id))])
+        };
+        let mut script = build_script([
+            build_setup(InodeId::ROOT, "unused", 6),
+            build_setup(InodeId::ROOT, "parent", 7),
+            build_setup(InodeId(7), "unused", 8),
+            build_setup(InodeId(7), "used", 9),
+            Command::Client(ClientId(1), vec![Word::Entry(build_key(InodeId(7), "used"))]),
+        ]);
+        assert!(script.remove_unused_setup());
+        assert_eq!(script.format_steps(), ["c0: /n1", "c0: /n1/n2", "c1: /n1/n2"]);
+        assert!(!script.remove_unused_setup());
+    }
+
+    #[test]
+    fn fault_follows_the_leader_when_an_earlier_failover_is_removed() {
+        let mut script = build_script([(0, "kill"), (2, "pause")].map(|(index, text)| {
+            let replica = ReplicaId { shard: ShardId(0), index: ReplicaIndex(index) };
+            Command::Fault { replica, text: text.into(), leader: Some(replica.index) }
+        }));
+        assert_eq!(script.format_steps(), ["s0r0: try kill", "s0r2: try pause"]);
+        script.steps.remove(0);
+        assert_eq!(script.format_steps(), ["s0r0: try pause"]);
+    }
+
+    #[test]
     fn two_empty_disks_of_three_damage_a_majority() {
         for (count, expected) in [(1, false), (2, true)] {
             let replicas = ClusterConfig::default().list_replicas().take(count);
-            let script = build_script(
-                replicas.map(|replica| Command::Fault(replica, "power-on --empty-disk".into())),
-            );
+            let script = build_script(replicas.map(|replica| Command::Fault {
+                replica,
+                text: "power-on --empty-disk".into(),
+                leader: None,
+            }));
             assert_eq!(script.damages_majority(), expected);
         }
     }

@@ -11,7 +11,8 @@ use flushline_dataset::Dataset;
 use flushline_drive::DriveFault;
 use flushline_protocol::{
     Attributes, ClientId, Durability, EndpointSet, FileKind, ImportedEntry, InodeId,
-    NamespaceRecord, NetworkRule, Operation, ReplicaId, RequestId, Timestamp,
+    NamespaceRecord, NetworkRule, Operation, ReplicaId, ReplicaIndex, RequestId, ShardId,
+    Timestamp,
 };
 use flushline_sim::{InputTrace, RunInput};
 
@@ -19,6 +20,10 @@ use crate::minimize::script::{Command, Script, ScriptStep, Word};
 
 /// The targets of a network fault, its command, and the id of its rules.
 type NetworkFault = (Vec<ReplicaId>, String, u64);
+
+/// The prefixes of the commands that start no fault.
+const REPAIR_COMMANDS: &[&str] =
+    &["power-on", "save-disk", "resume", "thaw", "free-disk", "restore-network"];
 
 #[derive(Default)]
 struct Transcriber {
@@ -29,6 +34,7 @@ struct Transcriber {
     delay_us: u64,
     parents: BTreeMap<InodeId, InodeId>,
     network_faults: BTreeSet<NetworkFault>,
+    leaders: BTreeMap<ShardId, ReplicaIndex>,
     /// Those that have called since the last death of a client.
     connected_clients: BTreeSet<ClientId>,
 }
@@ -79,9 +85,12 @@ impl Transcriber {
     }
 
     fn add_fault(&mut self, replicas: &[ReplicaId], text: &str) {
+        let is_repair = REPAIR_COMMANDS.iter().any(|command| text.starts_with(command));
         for &replica in replicas {
             if replica.index.0 < self.replica_count {
-                self.add_step(Command::Fault(replica, text.into()));
+                let leader = self.leaders.get(&replica.shard).copied();
+                let leader = leader.filter(|index| !is_repair && index.0 < self.replica_count);
+                self.add_step(Command::Fault { replica, text: text.into(), leader });
             }
         }
     }
@@ -121,6 +130,7 @@ impl Transcriber {
                 self.connected_clients.insert(client);
                 self.add_step(Command::Client(client, words));
             }
+            RunInput::NewLeader(leader) => _ = self.leaders.insert(leader.shard, leader.index),
             RunInput::Fsync(client) => {
                 self.add_step(Command::Client(client, vec![to_word("try fsync")]))
             }
