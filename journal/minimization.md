@@ -101,6 +101,42 @@ row. Every completed run gave at most 19 steps. The 82 s seed has slow disks, an
 
 One explanation had exactly 24 lines, with five replicas and four fault actions. At most 14 steps are printed now.
 
+## Budgets instead of time slices
+
+A change of the lease policy (677cd0d0) gave `abort-on-timeout` another first failing seed. The test of the five promise mutants, which had taken
+59 s, then failed after 823 s with 26 steps. The causes:
+
+- That violation needs an election to end within a narrow interval, so few seeds of a candidate show it. Delta debugging then hardly
+  advances, but only single passes were limited. Such a seed could use a third of the timeout, although a later one reduces in seconds.
+- Of the 26 steps, 23 were setup, and the rename used three of them. The others only shifted the random latencies, and were removed chunk by chunk.
+- A fault named its replica by index. Without the earlier failovers, the power loss of a leader hit a follower.
+- After each removed setting, all settings were tried again, each with 16 seeds.
+
+| Change | Evidence |
+|---|---|
+| Turns with a budget in executed steps, which doubles for each seed; a reduction resumes where it stopped | 4 of the 10 runs of `abort-on-timeout` left an unfinished seed for a better one, even before the last row's change. |
+| Indexes rotate so that the recorded leader is the first leader; one edit removes all unused setup; settings go in chunks | Not measured alone. Seed 1 went to 6 steps in its first turn, in 32 s of CPU. Before, it had not ended in 45 s on six cores. |
+| `--violation PROMISE` accepts any rule of the promise from further seeds | Seed 12 breaks `in-doubt-conflict`, which its transcription and the next 7 seeds do not. Without this it had no result after 130 s on one thread. |
+
+Budgets count only the runs that one thread would make, so the result still does not depend on the thread count.
+
+Each row starts `minimize --jobs 1` from the listed failing seeds. One run each, of a dev build, on a shared 32-core AMD EPYC machine at a load
+average of 30 to 110. The last three rows were measured before the last change.
+
+| Mutant | Seeds | Steps | CPU seconds, in the order of the seeds |
+|---|---|---|---|
+| `abort-on-timeout` | 1, 9, 11, 12, 13, 15, 18, 20, 21, 22 | 3 to 7 | 33, 7, 16, 150, 13, 25, 36, 4, 17, 86 |
+| `success-while-frozen` | 32, 68, 77, 114, 185, 188, 207 | 5 to 20 | 13, 6, 97, 29, 72, 14, 45 |
+| `waiter-leaks-lock`, with its test's campaign | 1, 2, 3, 4 | 19, all from seed 4 | 174, 134, 76, 45 |
+| `early-lock-release` | 0, 1, 2, 3, 5 | 2 to 4 | 1, 14, 2, 2, 2 |
+| `early-sync-reply` | 0, 1, 2, 5, 7 | 1 | below 2 |
+| `reordered-overwrite` | 0, 1, 2, 3, 4 | 1 or 2 | below 2 |
+
+On six cores that other reductions shared, the test of the five mutants took 50 s, and that of the leaked lock 119 s (244 s in the failed CI run).
+
+What remains: further seeds keep the settings that `[vary]` chose for the first. Seed 12 has 8 shards of 5 replicas, so all its runs are slow.
+The search ends at 20 steps with that turn's budget, so a script of 19 steps may not be a local minimum. The other mutants were not measured again.
+
 ## Bundles
 
 A bundle is tar in Zstandard: the library keeps base images sparse, and ordinary tools can list it. One list of allowed
