@@ -55,6 +55,8 @@ pub struct LeaseTable {
     /// The recorded holders that have not acknowledged this term, and those of them that were caching.
     inherited_count: usize,
     inherited_caching_count: usize,
+    /// Whether [`Self::poll_inherited_expiry`] has returned true.
+    has_reported_inherited_expiry: bool,
     /// Whether an inherited marker covers an `Existence`.
     has_inherited_opens: bool,
     index: LeaseIndex,

@@ -83,6 +83,15 @@ impl LeaseTable {
         }
     }
 
+    /// Returns true once, if the leases of an earlier term's holder have expired without its acknowledgement.
+    /// Each later leader would wait for that holder again, so a cleanup is due at once.
+    pub fn poll_inherited_expiry(&mut self) -> bool {
+        self.is_loaded
+            && self.inherited_caching_count > 0
+            && !self.has_earlier_leases()
+            && !std::mem::replace(&mut self.has_reported_inherited_expiry, true)
+    }
+
     /// Frees what has expired, and lists up to `max_count` changes that the stored records are due. The
     /// caller applies all of them or none, before it calls another method.
     pub fn run_cleanup(&mut self, max_count: usize) -> Vec<RecordChange> {

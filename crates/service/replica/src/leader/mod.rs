@@ -266,6 +266,9 @@ impl Leader {
                 if context.node.is_low_on_space() {
                     self.as_participant(context).retire_decisions();
                 }
+                if context.node.is_history_current() && self.state.leases.poll_inherited_expiry() {
+                    self.as_lease_manager(context).run_cleanup();
+                }
             }
         }
         if context.now >= self.cleanup_deadline {
