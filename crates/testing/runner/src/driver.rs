@@ -26,6 +26,7 @@ use flushline_workload::{LoadRequest, LoadStatus};
 
 use crate::action_order::ActionOrder;
 use crate::backups::Backups;
+use crate::final_statuses::FinalStatuses;
 use crate::load_group::LoadGroup;
 use crate::load_monitor::monitor_load;
 use crate::observer::Observer;
@@ -40,6 +41,8 @@ const MAX_STEP_INTERVAL: Duration = Duration::from_millis(5);
 const SCRIPTED_STEP_INTERVAL: Duration = Duration::from_millis(1);
 /// How long servers may take to close the connections of clients that have left.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a handover that has begun after the cluster was found idle.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The thread ends when the sender is dropped.
 type StoppableThread<'scope> = (Sender<()>, ScopedJoinHandle<'scope, anyhow::Result<()>>);
@@ -390,10 +393,14 @@ impl Driver for ProcessDriver<'_, '_> {
         }
         let replicas =
             Vec::from_iter(deployment.get_state().topology.list_replicas().map(|(id, _)| id));
-        let (mut statuses, mut used_bytes) =
-            (self.fetch_statuses(replicas.clone(), STATUS_TIMEOUT)?, 0);
+        let (mut statuses, mut used_bytes) = (FinalStatuses::default(), 0);
+        self.wait_until(HANDOVER_TIMEOUT, |_| {
+            let unsettled = statuses.list_unsettled(&replicas);
+            statuses.0.extend(deployment.fetch_detailed_statuses(unsettled, STATUS_TIMEOUT)?);
+            Ok(statuses.list_unsettled(&replicas).is_empty())
+        })?;
         for replica in replicas {
-            let status = statuses.remove(&replica);
+            let status = statuses.0.remove(&replica);
             let status = Box::new(status.with_context(|| format!("no final status of {replica}"))?);
             used_bytes += status.log.used_bytes / u64::from(campaign.cluster.replicas);
             self.record_event(HarnessEvent::FinalStatus { replica, status });

@@ -7,6 +7,7 @@
 mod action_order;
 mod backups;
 mod driver;
+mod final_statuses;
 mod live_check;
 mod load_group;
 mod load_monitor;
