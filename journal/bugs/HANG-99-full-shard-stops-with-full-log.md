@@ -53,3 +53,4 @@ Seed 3100835 passes with `load.leases=never`, in a run with a third of the opera
 **A temporary form.** At `23adacb0`, seed 4100212 of the same profile gives `unexplained-timeout` (758 calls), but no `not-idle`. Its backup repeats the cut, so the load lasts 28 s although
 the faults end at 2.3 s. Shard s1 applies nothing for 3.7 s from 9.2 s on, and then for 5.7, 7.8, 7.6 and 5.6 s, with one burst of entries between these stalls. Its disks keep writing, and
 their compactions end only at about 100 s. The final scan passes. The state of the store was not printed, so only the symptom and the profile attribute it to this bug.
+Seed 4109524 has both forms: s1 stalls for 3.3, 5.3 and 5.4 s, and applies nothing after 34.5 s. It ends with 64 transactions in doubt.
