@@ -90,7 +90,7 @@ The mean must be shorter than 3 s. A former leader that is still slow after that
 A host that throttles only a busy guest looks good until its replica leads. The hold-down bounds that case: two handovers in 50 s.
 
 In the tests of `health.rs`, a leader that loses 40 to 60% hands over within 2 s of the first such report, and the mean needs about 1.5 s more to cross the threshold.
-Shares of 50, 50 and 50%, or of 60, 40 and 45%, move nothing. Those tests inject the samples: no run had a host that steals on demand.
+Shares of 50, 50 and 50%, or of 60, 40 and 45%, move nothing. Those tests inject the samples: no run had a host that steals on demand. On [busy hosts](time-tables.md#the-last-runs-on-separate-machines), the rule moved a leadership about once a second among 16 shards.
 Each server now reads `/proc/stat` every 0.4 s, where it did so only while a replica waited for a core. That cost was not measured.
 
 ## Stalls that follow the leadership

@@ -100,15 +100,6 @@ The first had no timeout and 3 spurious elections. Its servers used 69 µs of CP
 | Final scan | 5.5 | 0.2 | 1.7, 2.1, 5.4 | | Not examined |
 | Check | below 1 | 0 | | | The checker kept up with the load. |
 
-## What stands in the way
-
-A quarter does not pass, so 1,000 machines were not tried.
-
-- **The hottest shard.** At 1,000,000/s, shard 0 received about 55,000 operations/s, and its main thread was saturated for 29.9 of the load's 35.5 s, and shard 1's for 16 s. The profile is flat. At full size that
-  leader would need more than 190,000/s, with reserves to drain a failover's backlog.
-- **Machines that lose half of their time to their hosts.** At 600,000/s the worst shards each had a replica on one that lost 43 to 50%. A leader hands over when it waits for a core, but stolen time is no wait that the
-  guest's scheduler sees.
-
 ## The hottest leader of a quarter
 
 One machine's leader serves 230,000 operations/s of the same mix, but a quarter's hottest one was saturated at 55,000. The question for the same 237 machines: where does its main thread spend the difference,
@@ -126,3 +117,37 @@ Meanwhile the followers, two thirds of all machines, used a quarter of their cor
 ## The highest rate that passes
 
 Leaders now hand over when their host takes their time. The question for the same 237 machines: at which rate does a quarter pass, and what does a server then carry?
+
+`28b5638a` ran these, in this order. The later ones linked to the first one's images. The hosts took 5 to 6% of the servers' cores during the load. No operation timed out.
+
+| Rate; seed | Verdict | Refused | Healthy p50; p99, ms | Spurious elections | From the load's end to the verdict, s | Servers' CPU time per operation, µs |
+|---|---|---:|---|---:|---:|---:|
+| 1,000,000/s; 61 | `inconclusive` after 92 s | 0 | 75; 889 | 21 | 12 | 73 |
+| 600,000/s; 62 | `pass` after 52 s | 0 | 47; 245 | 20 | 10 | 99 |
+| 800,000/s; 63 | **`pass` after 55 s** | 0 | 60; 360 | 16 | 13 | 84 |
+| 1,000,000/s; 64 | `inconclusive` after 61 s | 0.05% | 70; 618 | 22 | 17 | 72 |
+
+The first missed only the healthy p99 of 500 ms, and replayed all 594 crashes. This is its time table.
+
+| Phase | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---:|---:|---|---|---|
+| Bulk load | 37.2 | 6.9 | 26.6, 29.5, 35.6 | 44, 16, 1, 8, 3, 28 | Three of the last four lost 8 to 10 core-seconds to their hosts. |
+| Startup | 4.8 | 0 | | 2, 6, 1, 39, 3, 49 | Not examined |
+| Load and faults | 38.0 | 27 | | 14, 21, 4, 23, 6, 33 | All wait for the schedule. |
+| Drain | 4.2 | 0 | | 7, 11, 2, 34, 4, 42 | Not examined |
+| Final scan | 5.3 | 0.2 | 1.9, 2.3, 4.9 | 47, 10, 1, 17, 3, 22 | The hosts took half of the last three machines' cores. |
+| Check | 1.3 | 0 | | | The checker kept up with the load. |
+
+| Shards | Highest rate that has passed, per s | Per shard | Per server | Build |
+|---:|---:|---:|---:|---|
+| 16 | 125,000, of two rates tried | 7,800 | 2,600 | `0f129f0e` |
+| 64 | 800,000 | 12,500 | 4,200 | `28b5638a` |
+| 256 | Not run | | | |
+
+## What stands in the way
+
+A quarter passes at four fifths of its rate but not at its full one, so 1,000 machines were not tried.
+
+- **The hottest shard.** At 1,000,000/s, shard 0 served 57,000 operations/s, and its main thread was saturated for 24 of the load's 38 s. The profile is flat. At full size that
+  leader would need more than 190,000/s, with reserves to drain a failover's backlog.
+- **Ordinary leaders on two cores** have too little reserve to drain a backlog soon, while their followers idle. Reads on followers would help both.

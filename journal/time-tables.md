@@ -371,3 +371,40 @@ So the agent, the followers and the system calls were left unchanged: no single 
 ## The last runs on separate machines
 
 The questions for 48 four-core servers with 3 billion files: how long does the nightly take with the shorter final scan, how much of ten times the load is served, and which is the highest rate that passes?
+
+These are all the runs, one of each and in this order. The later ones linked to the first one's images. The hosts took 9 to 13% of the servers' cores during the load.
+
+| Build | Campaign, rate and seed | Verdict | Served per s | Refused; timed out | Healthy p50; p99, ms | Stall p50, ms | Spurious elections |
+|---|---|---|---:|---|---|---:|---:|
+| `28b5638a` | `nightly.toml`, 51 | `pass` after 154 s | 80,000 | 0; 0 | 14; 145 | 195 | 74 |
+| `28b5638a` | `nightly-10x.toml` at 240,000/s, 52 | A [false `violation`](bugs/VERDICT-59-handover-during-final-statuses.md) | 237,000 | 0; 0 | 21; 614 | 289 | 66 |
+| `28b5638a` | `nightly-10x.toml`, 53 | `inconclusive` after 138 s | 574,000 | 25%; 12,368 | 277; 4,391 | 375 | 45 |
+| `8cea658c` | `nightly-10x.toml` at 240,000/s, 54 | `inconclusive` after 111 s | 238,000 | 57,600; 1 | 25; 942 | 301 | 0 |
+
+No rate of `nightly-10x.toml` is known to pass there: the second run would have missed its limits of the latency and the stall. It also checked its history twice, because the clocks' uncertainty had grown.
+
+**The nightly's limit is 81 s, and it missed its 100 s by the bulk load alone.** Everything after that phase took 99 s.
+
+| Phase | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---:|---:|---|---|---|
+| Bulk load | 54.6 | 6.9 | 13.2, 29.5, 51.8 | 21, 7, 0, 5, 3, 63 | The last four waited for their disks for 19 to 27 core-seconds, and the median one for 1. |
+| Startup | 2.1 | 0 | | | |
+| Load and faults | 89.9 | 68.8 | | 5, 12, 3, 13, 13, 54 | All wait for the schedule. |
+| Drain | 2.5 | 0 | | | |
+| Final scan | 2.9 | 0.2 | 1.3, 2.0, 2.8 | 28, 6, 1, 15, 10, 40 | The hosts took about half of their cores. |
+| Check and the rest | 1.6 | 0 | | | All 680 crashes had been replayed during the faults. |
+
+At ten times the load, the same table is:
+
+| Phase | Duration, s | Limit, s | Half, 90% and all finished after, s | Servers' cores: computing, kernel, network, disk, stolen, idle, % | Why the last were last |
+|---|---:|---:|---|---|---|
+| Links to the images, and startup | 3.1 | 0 | | | |
+| Load and faults | 110.0 | 68.8 | | 12, 12, 2, 14, 9, 51 | Each shard's leaders were saturated for 49 to 90 s. |
+| Drain | 8.9 | 0 | | 10, 8, 1, 19, 5, 57 | The backlogs |
+| Final scan | 2.9 | 0.2 | 1.4, 1.8, 2.8 | 39, 7, 1, 14, 4, 34 | The hosts took a fifth to a half of their cores. |
+| Check | 12.0 | 0 | | 4, 2, 0, 0, 2, 92 | Not examined |
+
+That is no gain over `07f9da71`, which served 594,000/s on other machines. [The profile of a cold leader](cold-reads.md#with-readers-on-three-shards) shows what stands in the way.
+
+**The spurious elections are [handovers for stolen time](leader-health.md#stolen-time),** by a sample of their log lines. The last row has no such rule, and is worse than the second, but its build lacks other changes too.
+We tried to exempt leaders with work for less than 60% of a core. By the logged samples that would have removed only 14 of the nightly's 89 handovers, so it was not kept.
