@@ -66,6 +66,7 @@ the nightly's 353 power losses. The script does not check that a crash point was
 | 1 | The import exited with 2. Its output was discarded; the likely cause is that a random call had created one of its names. The calls now use other names. |
 | 2 | Equal, but worthless: the listing lacked its ancestors, so the import began only after the faults. |
 | 3 | **Equal:** 2,021,888 entries after 2,232,417 records, among them 22,930 renames and 34,552 `free` records. |
+| 4, on 28b5638a with seed 2 | **Equal:** 2,022,264 entries after 2,206,798 records. |
 
 ## Upgrades
 
@@ -76,5 +77,7 @@ files, on simulated disks, on five machines, killed during renames, and rebuilt;
 |---|---|---|
 | 8cea658c | 122832d0, 7c3aa55b, 4fa8b89 | All cases pass, without the later one of rebuilds. 4fa8b89 has no backup, listing or packed run. |
 | 8cea658c | 16b26a0 | The same, but `check` gives `notice-order` for 5 of its 60 seeds, as the changelog's upgrade steps announce. |
+| A development build with copied tables | 4fa8b89, 16b26a0 | The case of rebuilds passes, with 1,000 files beside its 135 MB of attributes. |
+| 28b5638a | All four | **All cases pass,** with that of rebuilds, and with the same five seeds of 16b26a0 as the only exception. No stored format has changed since. |
 
 Earlier attempts with 500 files failed from three errors of the script itself.

@@ -287,7 +287,7 @@ compared the names of all tests. It agrees with the second readers above. These 
 | `client.md`: `fgetxattr` can miss a new ACL for 10 ms. | An exception of the new ACLs. No earlier promise covered it. |
 | `disk-model.md`: a full cache destages instead of failing writes, and more writers make `disk serve` inconclusive. | Destaging leaves only states that the rules allow. The second is stricter. |
 
-The same tester read the later changes.
+The same tester read the later changes, up to `8c354372`.
 
 | Change | Finding |
 |---|---|
@@ -319,4 +319,4 @@ The audit's owner read these diffs, and ran none of the scripts.
 
 | Change | Finding |
 |---|---|
-| The check of paths accepts `ESTALE` on a mount if a directory on the path moved during the call. Before, any `ESTALE` was a panic. | **Weaker,** down to the documented exception (WRONG-17), which `7c3aa55b` had too. One run failed with it, and the panic lost its record, so **it is not known whether that call met the condition.** Any other `ESTALE` is now a violation with its evidence, and a new negative control shows that. |
+| The check of paths accepts `ESTALE` on a mount if a directory on the path moved during the call. Before, any `ESTALE` was a panic. | **Weaker,** down to the documented exception (WRONG-17), which `7c3aa55b` had too. One run failed with it, and the panic lost its record, so **it is not known whether that call met the condition.** Any other `ESTALE` is now a violation with its evidence, and a new negative control shows that. A second reader accepted this: it requires a move of a directory on that path during the call, as the page does (read). |
