@@ -320,3 +320,9 @@ The audit's owner read these diffs, and ran none of the scripts.
 | Change | Finding |
 |---|---|
 | The check of paths accepts `ESTALE` on a mount if a directory on the path moved during the call. Before, any `ESTALE` was a panic. | **Weaker,** down to the documented exception (WRONG-17), which `7c3aa55b` had too. One run failed with it, and the panic lost its record, so **it is not known whether that call met the condition.** Any other `ESTALE` is now a violation with its evidence, and a new negative control shows that. A second reader accepted this: it requires a move of a directory on that path during the call, as the page does (read). |
+
+## The final status of a run
+
+| Change | Finding |
+|---|---|
+| A run samples a shard again for up to 2 s if it has no leader or a waiter at the end (VERDICT-59). | A second reader accepted this (read). It is **slightly weaker:** a waiter that ends by itself within those 2 s is no longer `not-idle`. A leaked one still is. |
