@@ -37,6 +37,46 @@ At 57ce4bbc, the scripts of HANG-36 and HANG-52 both timed out some of their 1,0
 throughout. Beside less load, a round takes 3 to 5.5 s of its 30 s, both at 9d519be9 and at 35192af3. The likely cause is that the writes of other
 scripts delayed the flushes, which was not measured. Both scripts now run alone, with their workloads and limits unchanged.
 
+## The promise audit of the final build
+
+[The promise audit](promise-audit.md) has four tests: all fault scripts, repairs and replacements, leases on mounts, and the later features. They ran two at a time on
+three cores, mostly beside a load average of about 100. This lists every attempt. The library's client is part of the test binary, so it always had the test profile.
+
+| Build | Seeds of 60 s | Result |
+|---|---|---|
+| 28b5638a, release | 7101, 7102, 7103 | 12 of 12 runs pass, with 1.57 million recorded calls and 430 faults. They include 114,876 changelog records, 21,068 attempts to lock, 25 fences, 583 refusals by a quota and 82,497 reads on mounts with leases. |
+| 10e73299, test profile. It adds the fix of HANG-101. | 7105 | 4 of 4 pass. |
+
+Earlier builds between 8cea658c and 28b5638a, in the test profile, while the audit was being extended:
+
+| Test | Seeds | Result |
+|---|---|---|
+| Later features | 1, 2, 3, 11 to 14 and 21 to 23 for 11 to 15 s; 101 to 103 for 60 s | 22 of 23 runs pass. The first failed by its own script, which assumed that `--replica all` includes the witnesses. |
+| All fault scripts | 1 for 15 s; 101 and 103 for 60 s | 5 of 5 pass. |
+| Repairs and replacements | 1 for 15 to 17 s; 102 and 103 for 60 s | **6 of 7 pass.** At ed6e650d a call by path on a mount gave `ESTALE`. |
+| Leases on mounts | 103 for 60 s | It passes. |
+
+**That `ESTALE` is unexplained.** The documents allow one if a directory on the path moves again during the call, which the workload does. But the
+test panicked, and so kept no record. A script made 108,000 calls beside 21,000 moves, on 8cea658c and 23adacb0, and got none. The audit now
+[checks that condition](review-of-test-changes.md#the-promise-audit-and-estale). None of the 12 runs at 28b5638a had an `ESTALE`.
+
+### Mutants
+
+These ran once each for 15 s on seed 7104, on a release build of a9cfd4bf, which has the code of 28b5638a. "Earlier" is seed 1 on an earlier build.
+
+| Result | Mutants |
+|---|---|
+| The feature's own check fails. | `early-file-lock-reply`, `lock-ignores-shared-holder`, `close-keeps-file-locks`, `report-lowers-size`, `report-ignores-truncation`, `chmod-keeps-acl-mask`, `stripes-lack-acls`, `changelog-omits-prepares`, `close-omits-free-record`, `new-session-escapes-fence`, `quota-uses-old-remainder`, `lapsed-holder-not-recalled`, `prepare-ignores-leases`. All were detected earlier too. |
+| The consumer gets `EINVAL`, as earlier. | `early-changelog-entry` |
+| A check fails, after an earlier miss. | `commit-without-third-voter` was missed once, and detected twice since its script lost a delay. `cached-session-escapes-fence` was missed once, and detected twice since the node has idle clients. |
+| A check of the namespace's workloads fails. | `early-sync-reply`, `early-id-grant`, `reply-not-persisted`, `early-notice`, `stale-read`, and in two runs `no-cycle-check` |
+| Calls time out, and the run was ended after 170 s without a check's verdict. | `early-vote`, `early-decision`, `acknowledge-before-flush`, `old-disk-votes`. Earlier, `floor-ignores-witnesses` also failed by calls without a result. |
+| **Missed** | `quota-ignores-prepares`, which was detected earlier. `waiter-leaks-lock`, also on seed 1 and for 40 s on seed 7106. The audit's first version detected it, and the reason was not examined. |
+| **Missed earlier,** and not repeated | `acl-keeps-path-version` (twice), `early-allowance`, `failover-forgets-allowances`, `new-leader-ignores-holders`, `unlink-does-not-pin`, `overtaken-grant-accepted`, `lease-counts-from-reply` |
+
+So 22 of these 28 fail a check, four only stop the service, and two pass. A pass of the audit says little about a lease's rarer races or an allowance
+across a failover. For those, CI requires the simulator to detect each mutant.
+
 ## The faults that the last round left open
 
 An independent tester read their journal files, and ran their scripts at 8cea658c and 76a0bfac.

@@ -115,8 +115,9 @@ load. That wait took 58 s in one run, so only runs of 60 s have it.
 
 ## Can the checks fail?
 
-Every run damages its own record in 48 ways, and the responsible check must reject each. That proves little about the
+Every run damages its own record in 49 ways, and the responsible check must reject each. That proves little about the
 workload, so 12 mutants also ran against the first 20 scripts, for the default duration on seed 1, through a temporary edit of the `server` command.
+`FLUSHLINE_MUTANT` now does that. [The latest results](audit.md#mutants) differ: `waiter-leaks-lock` is missed again.
 
 | Mutant | First failed check |
 |---|---|
