@@ -326,3 +326,9 @@ The audit's owner read these diffs, and ran none of the scripts.
 | Change | Finding |
 |---|---|
 | A run samples a shard again for up to 2 s if it has no leader or a waiter at the end (VERDICT-59). | A second reader accepted this (read). It is **slightly weaker:** a waiter that ends by itself within those 2 s is no longer `not-idle`. A leaked one still is. |
+
+## The threads of a frozen server
+
+| Change | Reason | Finding |
+|---|---|---|
+| `fsync-freeze.toml` allows 11 server threads instead of 8. | On 32 cores a server starts four readers and a merge thread beside its four I/O threads, its clock and its main thread, so the campaign was always `inconclusive` there. 11 is exactly that number, and `max_server_thread_growth` stays 0. | |
