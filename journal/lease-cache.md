@@ -100,12 +100,37 @@ With a release after 4 queued requests in a row, parallel callers made these `st
 | 16 threads | 1,431, 1,482, 1,616 | 2,114, 2,169, 2,311 | 3,157, 3,136, 3,819 | 5,329, 5,097, 5,538 |
 | With parking | 1,584, 1,851, 2,464 | 1,901, 2,001, 2,393 | 5,537, 5,449, 6,367 | 5,333, 5,319, 6,092 |
 
+## The last measurement
+
+Commit `28b5638a` ran `scripts/measure-mount` on 4 shards and 32 idle cores, alternately with ceph-fuse and the example `bare_round_trips`. These are all the runs.
+
+| | Flushline | ceph-fuse |
+|---|---|---|
+| First `ls -lR`, s | 1.01, 1.08, 1.05 | 2.12, 2.14, 2.34 |
+| `find`, ms | 54, 42, 45 | 211, 201, 294 |
+| `du -s`, ms | 177, 165, 168 | 562, 524, 702 |
+| `rsync -an`, ms | 194, 245, 207 | 521, 490, 605 |
+| Missing name, nine components, µs | 554, 495, 535 | 1,326, 1,260, 1,375 |
+| `stat`, nine components, µs | 521, 631, 514 | 1,409, 1,435, 1,482 |
+| `cp -a --attributes-only`, s | 7.26, 7.18, 7.19 | 3.18, 3.01, 3.54 |
+| `rm -rf`, s | 2.30, 2.55, 3.10 | 1.97, 1.96, 2.75 |
+| Create, two components; nine, ms | 1.63, 1.72, 1.80; 1.95, 1.97, 2.30 | 0.95, 0.90, 0.96; 1.93, 2.05, 2.63 |
+| Rename | 1.72, 1.79, 1.87; 2.55, 2.44, 2.77 | 1.26, 1.23, 1.53; 3.31, 3.49, 4.22 |
+| Unlink | 1.57, 1.61, 1.73; 1.82, 1.83, 2.06 | 0.85, 0.93, 1.26; 1.84, 1.92, 1.91 |
+
+| Bare round trips | `ls -lR`, s | `stat`, µs |
+|---|---|---|
+| 16 threads | 0.94, 0.89, 1.17 | 380, 352, 432 |
+| One that polls for 300 µs | 0.89, 0.72, 0.90 | 327, 365, 411 |
+
+In the medians, every read-only row is at least twice as fast as ceph-fuse. The `ls -lR` has no margin, and one of its pairs is at 1.99.
+The library's create, rename and unlink took 1.12, 1.14 and 1.09 ms. The mount needs 1.5 to 1.6 times that with two components, and 1.8, 2.2 and 1.7 times with nine. So **a deep rename misses the target of twice.**
+
 ## What stands in the way
 
-- **FUSE round trips.** A `stat` of nine components takes 19, and the `ls -lR` 37,125. ceph-fuse answers 10 and 14,500, because its kernel checks no permissions. The example `bare_round_trips` needs 22.6 µs
-  for one, so it would take 0.43 ms and 0.84 s. That is 60% of the mount's time, but it does not exclude twice the speed of ceph-fuse, which those rows miss. The mount needs 37 µs. With its threads and the caller
-  on one core it needs 13.8 µs against a bare 10.8, so its own code takes 3 µs. We infer that the other 11 µs are cache misses, as the kernel wakes 16 threads in turn. Serving each request on its caller's core, as
-  FUSE over io_uring does, is the next thing to try: on one core that `stat` took 0.26 ms, and the `ls -lR` 0.68 s.
+- **FUSE round trips.** A `stat` of nine components takes 19, and the `ls -lR` about 37,000. ceph-fuse answers 10 and 14,500, because its kernel checks no permissions. With one polling thread, the bare round trips
+  take 0.37 ms and 0.89 s, which is 70% and 85% of the mount's time. In an earlier build with its threads and the caller on one core, a request took 13.8 µs against a bare 10.8, so the mount's own code takes 3 µs.
+  Serving each request on its caller's core, as FUSE over io_uring does, is the next thing to try: on one core that `stat` took 0.20 ms, and the `ls -lR` 0.54 s.
 - **ACLs** add a third request for each directory on a path that the caller does not own. No row above has that.
 - **A young object gets no lease.** For 2 s after another client's change, each call on it is a request. An `ls -l` of 1,000 files directly after their import sent 8,209 reads, and
   2 s later none. A lower age for the mount would end the promise that a busy directory never waits for its readers.

@@ -408,3 +408,125 @@ That is no gain over `07f9da71`, which served 594,000/s on other machines. [The 
 
 **The spurious elections are [handovers for stolen time](leader-health.md#stolen-time),** by a sample of their log lines. The last row has no such rule, and is worse than the second, but its build lacks other changes too.
 We tried to exempt leaders with work for less than 60% of a core. By the logged samples that would have removed only 14 of the nightly's 89 handovers, so it was not kept.
+
+## The last runs on one machine
+
+These are all the runs of `28b5638a` on two idle VMs with 32 AMD EPYC cores. A cell lists seeds 401, 402 and 403. None had a `violation` or an `error`.
+The mount's runs are in [the lease cache's entry](lease-cache.md#the-last-measurement).
+
+### Against `122832d0`
+
+The builds ran alternately, each the nightly with 10 million files and then one shard's throughput. All six nightlies passed with 400 failovers, and had no timeout, refusal or spurious election.
+
+| | `122832d0` | `28b5638a` | Target |
+|---|---|---|---|
+| Command to verdict, s | 89.1, 88.3, 88.4 | 83.7, 83.3, 83.6 | |
+| Crashes replayed | None | All 648 | |
+| Stall p50, ms | 135.9, 134.8, 133.5 | 128.4, 129.1, 129.0 | At most 10% more: met |
+| Stall p99, ms | 200, 165, 177 | 158, 169, 193 | |
+| Overall p50; p99, ms | 9.2 each; 1,294, 1,294, 1,270 | 3.0 each; 1,212, 1,204, 1,204 | |
+| Healthy p50, ms | 7.9, 7.9, 8.0 | 2.7, 2.7, 2.7 | 3: met |
+| Healthy p99, ms | 29.6, 29.1, 28.9 | 28.2, 28.7, 28.7 | |
+| CPU time, s | 799, 791, 806 | 1,029, 1,019, 1,035 | |
+| In servers, s | 468, 461, 469 | 711, 706, 715 | |
+| Largest server, MiB | 124, 129, 130 | 173, 179, 183 | |
+| Run directory, MiB | 2,359, 2,343, 2,347 | 2,643, 2,627, 2,646 | |
+| One shard's sync creates, thousands/s | 205, 196, 196 | 293, 313, 352 | 3.5 times: **missed,** 1.6 |
+| One shard's lookups, thousands/s | 748, 642, 650 | 1,381, 1,601, 1,508 | 4 times: **missed,** 2.3 |
+| One create at a time, p50, ms | 1.02, 1.12, 1.18 | 1.34, 1.18, 1.15 | |
+| One lookup at a time, p50, ms | 0.27, 0.30, 0.31 | 0.38, 0.31, 0.31 | |
+
+The lower latency and the replay come with 29% more CPU time, and the largest server needs 39% more memory.
+
+| Phase of the new build | Duration, s | Limit, s | Cores: computing, kernel, network, idle, % | Why it lasts |
+|---|---|---:|---|---|
+| Load and faults | 80.8, 80.4, 80.8 | 68.8 | 22, 11, 5, 61 to 62 | All wait for the schedule. A recovery takes 0.12 s on average. |
+| Drain | 1.0 each | 0 | 18 to 21, 7 to 8, 2, 69 to 72 | |
+| All others | 1.7, 1.7, 1.6 | | | None takes more than 0.4 s. |
+
+With one machine there are no finish times to compare. The slowest operations took 7.1, 4.3 and 4.2 s. Each was a rename that waited for outages for at least 96% of that time.
+
+### Ten times the load
+
+**`nightly-10x.toml` was `inconclusive` in all three runs,** where the target is a `pass` within 100 s.
+
+| Measure | Seeds 401, 402, 403 |
+|---|---|
+| Command to verdict, s | 185.9, 190.3, 180.2 |
+| Completed, thousands/s | 642, 652, 674 |
+| Refused or dropped, % | 16.1, 14.9, 12.1 |
+| Timeouts | 1,733, 12,129, 2,971 |
+| Spurious elections | 0, 0, 2 |
+| Stall p50; p99, ms | 406, 344, 366; 977, 892, 915 |
+| Overall p50; p99, ms | 684, 395, 383; 13,894, 13,500, 14,090 |
+| Healthy p50; p99, ms | 110, 72, 81; 3,801, 3,834, 3,867 |
+| CPU time per completed operation, µs | 61, 56, 57 |
+| Of that: servers; load; agent; controller with the checker | 27, 24, 25; 13, 12, 13; 5, 4, 4; 16, 15, 15 |
+| The cores' wait for the host, s | 17, 43, 22 |
+
+| Phase | Duration, s | Limit, s | Cores: computing, kernel, network, disk, idle, % | Why it lasts |
+|---|---|---:|---|---|
+| Bulk load and startup | 0.7, 0.7, 0.9 | | | |
+| Load and faults | 103.6, 109.7, 103.4 | 68.8 | 73 to 79, 11 to 17, 2, 0 to 1, 5 to 12 | The cores are full, and a recovery takes 0.45 s on average. |
+| Drain | 7.6, 6.8, 6.9 | 0 | 64 to 68, 11 to 14, 2, 0, 17 to 23 | The backlogs |
+| Final scan | 1.2, 1.2, 1.1 | | 77 to 80, 9, 0, 0, 11 to 14 | |
+| Shutdown | 2.0, 1.2, 1.4 | 0 | 36 to 40, 8 to 18, 0, 29 to 36, 8 to 27 | |
+| Check | 70.3, 70.2, 66.0 | 0 | 37 to 40, 3, 0, 0, 57 to 59 | The checker had not kept up, and then used only 13 of the cores. |
+
+**What stands in the way.** 32 cores have 40 µs for each of 800,000 operations/s, and these runs used 56 to 61. No shard's main thread was saturated for more than 11 s.
+The slowest healthy operations spent 6.8 to 7.7 s in their clients, and 0.2 to 0.4 s in the service.
+
+### One directory
+
+**`hot-directory.toml` was `inconclusive` in all three runs.** Each took 44 s: 40.0 for the load, 1.8 for the drain, 0.5 for the scan and 0.9 to 1.0 for the check.
+The hot shard's main thread was saturated for all 40 s, while 60% of the cores idled.
+
+| Measure | Seeds 401, 402, 403 |
+|---|---|
+| Completed of 520,000 per second, thousands | 275, 281, 287 |
+| Refused or dropped, % | 46, 45, 44 |
+| Timeouts | 0, 0, 0 |
+| Healthy p50; p99, ms | 1,024, 999, 1,040; 5,341, 4,948, 5,210 |
+| The other directories' p50; p99, ms | 3.2 each; 4,260, 3,473, 4,047 |
+| Longest stall, ms | 250, 229, 195 |
+
+### The other campaigns
+
+| Campaign | Measure | Seeds 401, 402, 403 |
+|---|---|---|
+| `job-start.toml` | Verdict | **`inconclusive`, `inconclusive`,** `pass` with the last client at 14.2 s |
+| | Clients that finished within 15 s | 3,489, 3,406, 4,000 |
+| | Stall, ms | 635, 328, 440 |
+| | The writer's p50; p99, ms | 18, 13, 27; 1,016, 264, 602 |
+| | The cores' wait for the host, with the next campaign, s | 5, 23, 8 |
+| `greedy-job.toml` | Verdict | `pass` each |
+| | Peak, operations/s | 185,692, 180,762, 180,996 |
+| | Results at 3.7 to 3.8 times that rate, % of the peak | 93, 92, 96 |
+| | p99 of `interactive`; of `checkpoint`, ms | 19.8, 24.7, 19.5; 26.8, 32.5, 26.1 |
+| `site-outage.toml`, 16 loopback agents | Verdict | `pass` each |
+| | From power-on until service; until all are healthy, s | 0.59 each; 7.7, 7.6, 7.5 |
+| `large-rebuild.toml` | Verdict | **`inconclusive`,** `pass`, `pass` |
+| | From power-on until healthy, s | 107.6, 24.1, 28.0 |
+| | Refused, %; timeouts; failovers | 21, 0, 0; 18, 0, 0; 1, 0, 0 |
+| | `dd` with `conv=fsync` before the run, GB/s | 0.96, 0.97, 0.96 |
+| `crash-tests/sqlite.toml` | States per second; all 5,000 passed | 262, 275, 262 |
+
+`job-start.toml` passed three times in 13.1 to 14.6 s at `c2bf33dc`, on another VM. The builds did not run alternately, so it is not known whether the code or the machine is slower.
+
+The disk needs 12.3 s for a replica, so the rebuilds took 8.8, 2.0 and 2.3 times their limit, where the target is 2. [As on two other VMs](table-copy.md), the first run fell behind.
+This time `dd` was as fast before that run as before the others, so a slower disk is not shown to be the cause.
+
+These ran once each, with seed 401 unless the row says otherwise.
+
+| Campaign | Verdict | Result |
+|---|---|---|
+| `nightly.toml` on 8 cores, seed 404 | `pass` after 94 s | Stall p50 168 ms; healthy p50 25 ms and p99 149 ms. The cores idled for 5% of the load. |
+| `nightly-10x.toml` at 400,000/s | **`inconclusive`** after 108 s | 0.4% dropped, healthy p50 14 ms and p99 770 ms, net maximum 6.4 s. The load took 87 s with 20% idle and 3% stolen, and the check 14 s. A shortened campaign had passed at this rate. |
+| `hot-directory.toml` at 200,000/s | **`inconclusive`** after 43 s | No refusal. The steady p50 was 13.6 ms of an allowed 10, and the other directories' p99 89 ms of 50. |
+| `saturation.toml` at 2,000,000/s | **`inconclusive`** after 37 s | 771,000/s completed, with 2% of the cores idle. Servers, load, agent and checker used 23, 15, 3 and 15 µs per completed operation. |
+| 200 isolated clients with 2,000 reads/s | `pass` | p50 1.6 ms, of an allowed 2 |
+| `rename-storm.toml` | `pass` after 35 s | A lock chain of depth 15 |
+| `flush-window.toml` | `pass` after 19 s | 10,000 pending writes |
+| `fsync-freeze.toml` | **`inconclusive`** after 77 s | 4,000 parked waiters. Only `max_server_threads` was missed, with 11 threads. `855f503e` has since set that limit to 11. |
+
+**`saturation.toml` completed a third less than at `d97c504b`,** which served 1,176,000/s on another VM. One run does not show whether the code or the machine caused that, and it was not examined.
