@@ -77,6 +77,21 @@ These ran once each for 15 s on seed 7104, on a release build of a9cfd4bf, which
 So 22 of these 28 fail a check, four only stop the service, and two pass. A pass of the audit says little about a lease's rarer races or an allowance
 across a failover. For those, CI requires the simulator to detect each mutant.
 
+## Sweeps and campaigns of the final build
+
+| Build | Check | Result |
+|---|---|---|
+| 23adacb0 | `sim --seeds 4100000..4104000` | Three seeds fail: HANG-99, HANG-102, and a stale saturation of the admission queue, which is fixed. |
+| 23adacb0 | `sim --seeds 4104000..4114000`, stopped after 8,092 | Eight fail: five of HANG-101, which is fixed, HANG-99, HANG-103, and one whose seed was lost with the summary. |
+| 10e73299 | `sim --seeds 4200000..4220000` | **Seven seeds fail,** none with a loss or a wrong result. See below. |
+| 10e73299 | The shipped scenarios on processes | 955 of 955 cases pass. |
+| 10e73299 | `rename-storm` and `flush-window`, seed 411, beside the scenarios | Both pass. |
+| 10e73299 | `fsync-freeze`, seed 411, twice | `inconclusive`, only because its [limit of threads](review-of-test-changes.md#the-threads-of-a-frozen-server) was 8 and a server has 11. It was not run with the new limit. |
+| 10e73299 | `full-coverage`, seed 411, twice | **`inconclusive`:** [HANG-104](bugs/HANG-104-leases-time-out-frequent-failovers.md). |
+
+The seven seeds were not examined beyond their profiles. 4202099, 4207185 and 4212113 have unexplained timeouts with a full log, like HANG-99. 4213524 and 4214791 have them in the profile of replays.
+4206800 and 4210596, of the profile of full windows, offered only 96 and 98% of their load.
+
 ## The faults that the last round left open
 
 An independent tester read their journal files, and ran their scripts at 8cea658c and 76a0bfac.

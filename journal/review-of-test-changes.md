@@ -331,4 +331,4 @@ The audit's owner read these diffs, and ran none of the scripts.
 
 | Change | Reason | Finding |
 |---|---|---|
-| `fsync-freeze.toml` allows 11 server threads instead of 8. | On 32 cores a server starts four readers and a merge thread beside its four I/O threads, its clock and its main thread, so the campaign was always `inconclusive` there. 11 is exactly that number, and `max_server_thread_growth` stays 0. | |
+| `fsync-freeze.toml` allows 11 server threads instead of 8. | On six cores or more, a server has two more readers and one more I/O thread than at `122832d0`, so the campaign was always `inconclusive` there. 11 is exactly that number, and `max_server_thread_growth` stays 0. | A second reader accepted this (read). The absolute limit is **slightly weaker,** by three fixed threads, but zero growth detects a thread for each waiter as strictly. |
