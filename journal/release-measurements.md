@@ -122,7 +122,7 @@ On a slower machine its most popular name is overloaded, the slowest
 operation exceeds the 5 s limit, and the run is `inconclusive`. `flush-window` sets `store.batch_mutations = 1`, so that
 each mutation is a write of its own.
 
-That table is from release 0.1.0. This version passes `fsync-freeze` on 22 cores, with 8 threads in each server, and `flush-window` and
+That table is from release 0.1.0. A later build, from before the batch data path, passes `fsync-freeze` on 22 cores, with 8 threads in each server, and `flush-window` and
 `overload` on 12. On 8 cores, with one fault of each kind, `fsync-freeze` recovered every fsync within 170 to 294 ms in three runs, one of
 which had a spurious election. On 12 cores of a busy machine, `rename-storm` was `inconclusive` with seeds 11 to 15, and the release with seed 14.
 
