@@ -332,3 +332,9 @@ The audit's owner read these diffs, and ran none of the scripts.
 | Change | Reason | Finding |
 |---|---|---|
 | `fsync-freeze.toml` allows 11 server threads instead of 8. | On six cores or more, a server has two more readers and one more I/O thread than at `122832d0`, so the campaign was always `inconclusive` there. 11 is exactly that number, and `max_server_thread_growth` stays 0. | A second reader accepted this (read). The absolute limit is **slightly weaker,** by three fixed threads, but zero growth detects a thread for each waiter as strictly. |
+
+## The trigger of LOSS-34
+
+| Change | Reason | Finding |
+|---|---|---|
+| `client-opens-abandoned-placement.py` repeats its `fs ls` until `topology.toml` has the added shards, and otherwise reports a missed trigger. | In one of four CI runs that command ended after 0.1 s without storing the map, and the script's `grep` raised an exception. The file is only a cache that a background thread writes. Why that write was missing was not traced. | A second reader found it as strict for LOSS-34 (read). The repetition can hide a missed write, so that is listed as OTHER-74. |

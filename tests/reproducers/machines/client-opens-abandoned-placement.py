@@ -12,6 +12,7 @@ With --control no client uses the first directory.
 """
 
 import glob
+import pathlib
 import shutil
 import time
 
@@ -20,6 +21,12 @@ from machines_support import SUBNET, run_test
 from reproducer import BINARY, IS_CONTROL, require, run_shell, wait_until
 
 MACHINE_COUNT, SHARD_COUNT, FILES_PER_SHARD = 7, 9, 20
+
+
+def cache_topology(testbed):
+    """Returns whether a client of the first directory has stored the added shards. A short command may store nothing."""
+    testbed.run_command("fs ls -l / --timeout 5", False, cluster="first")
+    return f"open_shard_count = {SHARD_COUNT}" in pathlib.Path("first/topology.toml").read_text()
 
 
 def test_growth(testbed):
@@ -42,8 +49,7 @@ def test_growth(testbed):
     run_shell("ip link set port0 master bridge0")
     require(wait_until(lambda: not glob.glob("agent0/resume.toml"), 60), "the removed agent is not idle")
     if not IS_CONTROL:
-        testbed.run_command("fs ls -l / --timeout 5", False, cluster="first")
-    run_shell("grep shard_count first/topology.toml")
+        require(wait_until(lambda: cache_topology(testbed), 10), "no client has stored the added shards")
     testbed.run_command(f"cluster add-machine {testbed.get_address(0)}", False, cluster="first")
     time.sleep(15)
     testbed.run_command("cluster machines")
