@@ -27,7 +27,10 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const INCONCLUSIVE_EXIT_CODE: i32 = 75;
 const MIN_TIMEOUT_S: u64 = 600;
 /// The shell is the init process of the PID namespace, and reaps the daemons that a script starts.
-const INIT_SCRIPT: &str = r#"ip link set lo up && python3 -B -u "$@"; exit $?"#;
+const INIT_SCRIPT: &str = r#"ip link set lo up && "$@"; exit $?"#;
+const SOURCE_DIRECTORY: &str = env!("CARGO_MANIFEST_DIR");
+const GUEST_RUNNER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/scripts/run-in-guest");
+const GUEST_KERNELS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/target/tools/guest/boot");
 
 /// Returns the exit code and the output. Every process and mount of the script ends with it.
 ///
@@ -39,17 +42,31 @@ fn run_script(script: &Script, cpu_list: &str, is_control: bool) -> (Option<i32>
     let log = tempfile::NamedTempFile::new().unwrap();
     let timeout_s = MIN_TIMEOUT_S.max(3 * script.duration_s);
     let binary = env::var_os("REPRODUCER_BINARY").unwrap_or(env!("CARGO_BIN_EXE_flushline").into());
+    let runner = env::current_exe().unwrap();
+    let library = match env::var_os("REPRODUCER_BINARY") {
+        Some(_) => fs::canonicalize(&binary).unwrap().with_file_name("libflushline_c.so"),
+        None => runner.with_file_name("libflushline_c.so"),
+    };
     let status = Command::new("taskset")
         .args(["--cpu-list", cpu_list, "timeout", "--foreground", "--signal=KILL"])
         .args(["--kill-after=1", &timeout_s.to_string(), "setpriv", "--pdeathsig=KILL"])
         .args(["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"])
         .args(["setsid", "bash", "-c", INIT_SCRIPT, "bash"])
+        .args(if script.needs_guest {
+            &[GUEST_RUNNER, "/usr/bin/python3"][..]
+        } else {
+            &["python3"]
+        })
+        .args(["-B", "-u"])
         .arg(Path::new(DIRECTORY).join(&script.name))
         .args(is_control.then_some("--control"))
         .current_dir(&directory)
         .env("REPRODUCER_BINARY", fs::canonicalize(binary).unwrap())
-        .env("REPRODUCER_RUNNER", env::current_exe().unwrap())
-        .env("PYTHONPATH", Path::new(DIRECTORY).join("support"))
+        .env("REPRODUCER_RUNNER", &runner)
+        .env("REPRODUCER_SOURCE", SOURCE_DIRECTORY)
+        .env("FLUSHLINE_LIBRARY", library)
+        .env("PYTHONPATH", format!("{DIRECTORY}/support:{SOURCE_DIRECTORY}/python"))
+        .env("PYTHONDONTWRITEBYTECODE", "1")
         .env("TMPDIR", directory.path())
         .env_remove("FLUSHLINE_CLUSTER")
         .stdin(Stdio::null())
@@ -64,6 +81,10 @@ fn run_script(script: &Script, cpu_list: &str, is_control: bool) -> (Option<i32>
 fn test_script(mut script: Script, prints_output: bool) -> Result<(), Failed> {
     if !rustix::process::geteuid().is_root() || !Path::new("/dev/fuse").exists() {
         common::report_skipped_test("a reproducer needs root and /dev/fuse");
+        return Ok(());
+    }
+    if script.needs_guest && !Path::new(GUEST_KERNELS).exists() {
+        common::report_skipped_test("this reproducer needs `scripts/run-in-guest --install`");
         return Ok(());
     }
     let is_control = env::var_os("REPRODUCER_CONTROL").is_some();

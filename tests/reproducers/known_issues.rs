@@ -1,5 +1,5 @@
 //! Checks that the rows of `docs/known-issues.md` are exactly the bugs with an expected failure, and
-//! those that the journal records as not reproduced, and that the README names only such bugs.
+//! those that the journal records as not reproduced, and that the README names the same bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -39,7 +39,12 @@ pub fn check_known_issues() {
     let readme = fs::read_to_string(root.join("README.md")).unwrap();
     let (_, section) = readme.split_once("\n## Known issues\n").expect("the section exists");
     let lines = section.lines().take_while(|line| !line.starts_with("## "));
-    for (id, _) in lines.filter_map(|line| line.strip_prefix("- ")?.split_once(": ")) {
-        assert!(listed_ids.contains(id), "README.md lists {id}, which docs/known-issues.md lacks");
-    }
+    let readme_ids = BTreeSet::from_iter(
+        lines.filter_map(|line| Some(line.strip_prefix("- ")?.split_once(": ")?.0)),
+    );
+    let different_ids = Vec::from_iter(readme_ids.symmetric_difference(&listed_ids));
+    assert!(
+        different_ids.is_empty(),
+        "only one of README.md and docs/known-issues.md lists {different_ids:?}"
+    );
 }

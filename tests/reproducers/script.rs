@@ -15,6 +15,7 @@ pub struct Script {
     /// The symptom of the bug, while it is open.
     pub expected_failure: Option<Regex>,
     pub is_race: bool,
+    pub needs_guest: bool,
     pub duration_s: u64,
     pub core_count: f64,
 }
@@ -22,7 +23,7 @@ pub struct Script {
 impl Script {
     pub fn parse(name: &str, text: &str) -> Self {
         let (mut bug_id, mut expected_failure, mut is_race) = (None, None, false);
-        let (mut duration_s, mut core_count) = (60, 2.0);
+        let (mut duration_s, mut core_count, mut needs_guest) = (60, 2.0, false);
         for line in text.lines().map_while(|line| line.strip_prefix("# ")) {
             match line.split_once(": ") {
                 Some(("Bug", id)) => bug_id = Some(id.to_owned()),
@@ -30,13 +31,15 @@ impl Script {
                     expected_failure = Some(Regex::new(&format!("(?m){symptom}")).unwrap());
                 }
                 Some(("Race", _)) => is_race = true,
+                Some(("Guest", _)) => needs_guest = true,
                 Some(("Seconds", value)) => duration_s = value.parse().unwrap(),
                 Some(("Cores", value)) => core_count = value.parse().unwrap(),
                 _ => panic!("{name} has the unknown header line {line:?}"),
             }
         }
         let bug_id = bug_id.unwrap_or_else(|| panic!("{name} has no line `# Bug: ID`"));
-        Self { name: name.to_owned(), bug_id, expected_failure, is_race, duration_s, core_count }
+        let name = name.to_owned();
+        Self { name, bug_id, expected_failure, is_race, needs_guest, duration_s, core_count }
     }
 }
 
