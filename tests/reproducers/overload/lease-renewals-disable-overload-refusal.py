@@ -1,5 +1,4 @@
 # Bug: HANG-122
-# Expected failure: the median call took (2\.[5-9]|[3-9]\.\d|\d\d\.\d) s
 # Seconds: 30
 # Cores: 1
 """A process that uses its cache is not refused on an overloaded shard, so its calls wait for up to 10 s.

@@ -23,7 +23,9 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(400);
 /// Meanwhile that of a single client may grow.
 const DRAIN_TIME_FACTOR: u32 = 4;
 /// A leader that grants this much has spare capacity.
-const MIN_SPARE_PERCENT: i8 = 50;
+const MIN_SPARE_PERCENT: f64 = 50.0;
+/// The weight of one grant in the moving average.
+const GRANT_WEIGHT: f64 = 0.125;
 /// A standing queue may hold the results of this time, besides a burst.
 const STANDING_QUEUE_TIME: Duration = Duration::from_secs(1);
 /// Adds to each burst, and covers the variance of a process with few results.
@@ -72,8 +74,10 @@ pub(crate) struct Credits {
     longest_silence: Duration,
     /// The sum of such times that exceeded `MAX_BURST_TIME`.
     total_outage_time: Duration,
-    /// What the leader has reported with the last result.
+    /// What the leader has reported for the last request with a shared credit, or a longer delay since.
     leader_queue_delay: Duration,
+    /// The moving average of what the grants since `queue_start` lack of 100%.
+    mean_load_percent: f64,
     /// Until this time, the backlog counts as that of a burst or of an outage.
     burst_end: Timestamp,
     /// The operations that this burst explains, less one for each refusal.
@@ -217,9 +221,13 @@ impl Credits {
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
+    ///
+    /// Only these grants, of requests with a shared credit, show whether the queue will drain. A renewal
+    /// or a light job's call passes the leader's queue, and gets an idle leader's grant in any overload.
     #[inline]
     pub(crate) fn apply_grant(
         &mut self,
+        now: Timestamp,
         grant: CreditGrant,
         is_backlog: bool,
         round_trip: Duration,
@@ -227,7 +235,14 @@ impl Credits {
         if is_backlog {
             self.backlog.apply_grant(grant, round_trip);
         }
-        let change = f64::from(grant.change_percent) / 100.0 + 1.0 / self.granted_count;
+        self.leader_queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
+        let change_percent = f64::from(grant.change_percent);
+        self.mean_load_percent += GRANT_WEIGHT * (100.0 - change_percent - self.mean_load_percent);
+        // Such credits grow until the queue is empty.
+        if change_percent.min(100.0 - self.mean_load_percent) >= MIN_SPARE_PERCENT {
+            self.burst_end = self.burst_end.max(now + MAX_BURST_TIME);
+        }
+        let change = change_percent / 100.0 + 1.0 / self.granted_count;
         if change < 0.0 || self.granted_count < MAX_UNUSED_FACTOR * f64::from(self.used_count) {
             self.granted_count = (self.granted_count + change).max(1.0);
         }
@@ -257,13 +272,10 @@ impl Credits {
 
     #[inline]
     pub(crate) fn count_result(&mut self, now: Timestamp, grant: CreditGrant) {
-        self.leader_queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
+        let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
+        self.leader_queue_delay = self.leader_queue_delay.max(queue_delay);
         self.end_silence(now);
         self.recent_result_count += 1.0;
-        // Such credits grow until the queue is empty.
-        if grant.change_percent >= MIN_SPARE_PERCENT {
-            self.burst_end = self.burst_end.max(now + MAX_BURST_TIME);
-        }
     }
 
     #[inline]
@@ -274,7 +286,7 @@ impl Credits {
         }
         if !self.has_queued_request() {
             (self.queue_start, self.longest_silence) = (now, Duration::ZERO);
-            self.total_outage_time = Duration::ZERO;
+            (self.total_outage_time, self.mean_load_percent) = (Duration::ZERO, 0.0);
             self.burst_end = now + MAX_BURST_TIME;
         } else {
             self.longest_silence = self.longest_silence.max(silence);

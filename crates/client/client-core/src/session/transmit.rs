@@ -94,7 +94,7 @@ impl<T> PendingOperation<T> {
         if let CreditState::Held { is_backlog } = self.credit {
             let round_trip = leader.record_latency(latency);
             shared.update_credits(self.parameters.shard, |credits| {
-                credits.apply_grant(grant, is_backlog, round_trip)
+                credits.apply_grant(now, grant, is_backlog, round_trip)
             });
         }
     }
