@@ -1,20 +1,22 @@
-# HANG-104: with leases, frequent failovers time calls out
+# HANG-104: with leases, frequent failovers timed calls out
 
-Open. The last audit found it, because `campaigns/full-coverage.toml` had not run at its full size since the leases were added.
+**Found** by an audit, because `campaigns/full-coverage.toml` had not run at its full size since the leases were added. An independent tester of overload
+traced it and wrote the script.
 
-**Symptom.** The phase `short-faults` allows 100 timeouts. No run had a violation. These are all the runs, with seed 411.
+**Symptom.** With one dead holder and a leadership transfer every 1.5 s, a chmod timed out after 15 s. The phase `short-faults` of the campaign allows 100 timeouts.
+With seed 411 it had 3,492 on processes and 10,626 in the simulator, but 3 without leases.
 
-| Build | Driver | Leases | Timeouts in that phase | Verdict |
-|---|---|---|---:|---|
-| `10e73299` | Processes, beside other load | On | 2,357 | `inconclusive` |
-| `10e73299` | Processes | On | 3,492 | `inconclusive` |
-| `10e73299` | Simulator | On | 10,626 | `inconclusive` |
-| `10e73299` | Simulator | Off | 3 | `pass` |
-| `8cea658c` | Simulator | On | 8,889 | `inconclusive` |
+**Cause.** Each leader counted the 2.2 s for a recorded holder from its own election, and deleted the record only after that. Terms under 2.2 s made no progress.
+The wait of a new era had the same defect.
 
-**Cause.** The leases, by the fourth row. The mechanism was not traced. A new leader delays changes for up to 2.2 s while a recorded holder has not answered, and this campaign kills clients and
-fails a shard over more often than that. So consecutive waits may add up to the deadline of 8 s, which would also explain why the checker accepts the timeouts. [HANG-102](HANG-102-replay-waits-for-own-lease.md) is another candidate.
+**Fix.** While a leader waits for the leases of earlier terms, it logs the remaining time every 0.1 s: `Expiring` for each holder that has not answered, and
+`SetEraWait` for the era. Every leader that has such an entry was elected after it was written, so the time is an upper bound for that leader too. A renewal needs a
+saved `Caching` record, as before, which restores the full time. The same simulation now has no timeout in that phase, and passes.
 
-**Not tried.** A new leader could count the time for which its predecessors have already granted nothing.
+**Rejected.** One record for the whole shard cannot tell a holder that has been dead for several terms from one that the last leader renewed.
 
-**Test.** None in CI, because the simulation takes a minute in a release build: `flushline sim campaigns/full-coverage.toml --seed 411`.
+**Cost.** Disk format 7. Up to 22 entries after a failover while a holder is silent, and one more for each holder that needs over 0.1 s to find the leader.
+
+**Not covered.** Each leader still restarts the 60 s of a pin, which delays only the freeing of a removed inode (WRONG-116).
+
+**Tests.** `overload/frequent-failovers-block-change-of-leased-file.py`, and the tests of short terms in `crates/service/lease/src/table/records.rs`.

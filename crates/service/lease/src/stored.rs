@@ -16,6 +16,7 @@ const INODE_TAG: u8 = 2;
 const CONTENTS_TAG: u8 = 3;
 const ENTRY_TAG: u8 = 4;
 const EXISTENCE_TAG: u8 = 5;
+const ERA_WAIT_TAG: u8 = 6;
 
 /// Says that some holder may have a lease on one of the objects that map to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -46,6 +47,10 @@ pub enum HolderRecord {
     Caching,
     /// Its leases have expired, but it may have opens without a handle.
     Lapsed,
+    /// It has not answered since a failover, and its leases end this long after any later election.
+    Expiring {
+        remaining_ms: u16,
+    },
 }
 
 /// One write to [`Table::LeaseMarker`].
@@ -53,6 +58,11 @@ pub enum HolderRecord {
 pub enum RecordChange {
     /// A leader has delayed all changes for one lease in this era.
     SetEra(Era),
+    /// The leaders of `era` have delayed all changes for one lease less `remaining_ms`.
+    SetEraWait {
+        era: Era,
+        remaining_ms: u16,
+    },
     SetHolder(HolderId, Option<HolderRecord>),
     AddMarker(Marker),
     RemoveMarker(Marker),
@@ -63,6 +73,9 @@ impl RecordChange {
     pub fn encode_record(self) -> (Key, Option<Vec<u8>>) {
         let (tag, number, value) = match self {
             Self::SetEra(era) => (ERA_TAG, 0, Some(codec::encode(&era))),
+            Self::SetEraWait { era, remaining_ms } => {
+                (ERA_WAIT_TAG, 0, Some(codec::encode(&(era, remaining_ms))))
+            }
             Self::SetHolder(id, record) => (HOLDER_TAG, id.0, record.as_ref().map(codec::encode)),
             Self::AddMarker(Marker { tag, number }) => (tag, number, Some(Vec::new())),
             Self::RemoveMarker(Marker { tag, number }) => (tag, number, None),
@@ -76,6 +89,10 @@ impl RecordChange {
         let number = u64::from_be_bytes(number.try_into().map_err(|_| MalformedRecord)?);
         Ok(match tag {
             ERA_TAG => Self::SetEra(codec::decode(value)?),
+            ERA_WAIT_TAG => {
+                let (era, remaining_ms) = codec::decode(value)?;
+                Self::SetEraWait { era, remaining_ms }
+            }
             HOLDER_TAG => Self::SetHolder(HolderId(number), Some(codec::decode(value)?)),
             INODE_TAG..=EXISTENCE_TAG => Self::AddMarker(Marker { tag, number }),
             _ => return Err(MalformedRecord),
@@ -94,6 +111,8 @@ fn stored_form_is_stable() {
         (RecordChange::SetEra(Era(3)), 0, 0, &[3][..]),
         (set_holder(HolderRecord::Caching), 1, 9, &[0]),
         (set_holder(HolderRecord::Lapsed), 1, 9, &[1]),
+        (set_holder(HolderRecord::Expiring { remaining_ms: 100 }), 1, 9, &[2, 100]),
+        (RecordChange::SetEraWait { era: Era(3), remaining_ms: 100 }, 6, 0, &[3, 100]),
         (add_marker(LeaseObject::Inode(id)), 2, 7, &[]),
         (add_marker(LeaseObject::Parent(id)), 2, 7, &[]),
         (add_marker(LeaseObject::Contents(id)), 3, 7, &[]),

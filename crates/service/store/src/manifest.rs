@@ -21,8 +21,8 @@ use crate::table::Run;
 use crate::{DiskIdentity, HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-/// Version 5 logs single entries instead of ranges. Version 4 has no start ids and no fragmented tables. Version 3 lacks the watermark, and its log has no invalidations.
-const FORMAT_VERSION: u32 = 6;
+/// Version 6 has fewer kinds of records. Version 5 logs single entries instead of ranges. Version 4 has no start ids and no fragmented tables. Version 3 lacks the watermark, and its log has no invalidations.
+const FORMAT_VERSION: u32 = 7;
 /// Only offline tools open a disk of this version. It lacks the identity and the configuration.
 const VERSION_WITHOUT_IDENTITY: u32 = 2;
 /// A manifest of an earlier version ends before the newer fields, which are decoded from these.

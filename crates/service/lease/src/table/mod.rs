@@ -1,15 +1,15 @@
 //! The table: its clock, its holders and their grants.
 //!
 //! Invariants:
-//! - A holder that may use a lease has a `Caching` record, and the lease's object has a marker. A grant
-//!   waits until both are saved.
+//! - A holder that may use a lease has a record that outlasts it, and the lease's object has a marker.
+//!   A grant waits until a `Caching` record and the markers are saved.
 //! - A holder with a pending recall is not renewed, so it delays a change for at most one lease.
 
 mod recalls;
 mod records;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName, Mutant};
@@ -50,13 +50,16 @@ pub struct LeaseTable {
     is_loaded: bool,
     /// No leader has recorded that it waited for the holders of earlier eras.
     is_era_new: bool,
+    /// When the leases of those holders have ended.
+    era_expiry: Timestamp,
     last_number: u64,
     holders: FxHashMap<HolderId, Holder>,
-    /// The recorded holders that have not acknowledged this term, and those of them that were caching.
+    /// The recorded holders that have not acknowledged this term.
     inherited_count: usize,
-    inherited_caching_count: usize,
-    /// Whether [`Self::poll_inherited_expiry`] has returned true.
-    has_reported_inherited_expiry: bool,
+    /// Those of them whose record says that they may use leases, by the end of these.
+    inherited_expiries: BTreeSet<(Timestamp, HolderId)>,
+    /// When [`Self::poll_inherited_progress`] last returned true.
+    progress_time: Timestamp,
     /// Whether an inherited marker covers an `Existence`.
     has_inherited_opens: bool,
     index: LeaseIndex,
@@ -74,7 +77,8 @@ pub struct LeaseTable {
 impl LeaseTable {
     /// Until [`Self::finish_loading`], the table grants nothing and assumes that everything is leased.
     pub fn new(term: Term, now: Timestamp) -> Self {
-        Self { term, leader_time: now, is_era_new: term.era().0 > 0, ..Self::default() }
+        let (is_era_new, era_expiry) = (term.era().0 > 0, Timestamp(0) + LEADER_LEASE_DURATION);
+        Self { term, leader_time: now, is_era_new, era_expiry, ..Self::default() }
     }
 
     /// Call it before the other methods, and every 20 ms while [`Self::is_active`].

@@ -13,7 +13,6 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::LeaseTable;
 use crate::holder::Holder;
-use crate::stored::HolderRecord;
 
 /// A recalled object gets no lease for this long. It outlasts the wait of the change, which runs first.
 const MIN_BACKOFF: Duration = Duration::from_millis(2500);
@@ -205,8 +204,7 @@ impl LeaseTable {
         let is_inherited = holder.acknowledged.is_none();
         if is_inherited {
             self.inherited_count -= 1;
-            self.inherited_caching_count -=
-                usize::from(holder.record == Some(HolderRecord::Caching));
+            self.inherited_expiries.remove(&(holder.expiry, id));
             holder.expiry = self.now;
         }
         if holder.acknowledge_recalls(number) || is_inherited {
@@ -218,8 +216,16 @@ impl LeaseTable {
 
     /// Whether a lease of an earlier term may be in use.
     pub(super) fn has_earlier_leases(&self) -> bool {
-        self.now < Timestamp(0) + LEADER_LEASE_DURATION
-            && (!self.is_loaded || self.is_era_new || self.inherited_caching_count > 0)
+        self.find_earlier_expiry().is_some_and(|expiry| self.now < expiry)
+    }
+
+    /// Returns when the last lease of an earlier term ends, unless the records already exclude one.
+    pub(super) fn find_earlier_expiry(&self) -> Option<Timestamp> {
+        if !self.is_loaded {
+            return Some(Timestamp(0) + LEADER_LEASE_DURATION);
+        }
+        let holder_expiry = self.inherited_expiries.last().map(|&(expiry, _)| expiry);
+        holder_expiry.max(self.is_era_new.then_some(self.era_expiry))
     }
 
     fn may_be_inherited(&self, object: &LeaseObject) -> bool {

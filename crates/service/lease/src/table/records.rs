@@ -1,5 +1,7 @@
 //! Loads, writes and removes the stored records.
 
+use std::time::Duration;
+
 use flushline_faults::Mutant;
 use flushline_protocol::{
     HolderId, LEADER_LEASE_DURATION, LeaseObject, Lsn, SESSION_TIMEOUT, Timestamp,
@@ -9,6 +11,14 @@ use super::{LISTING_INTERVAL, LeaseTable, MAX_OBJECTS};
 use crate::holder::Holder;
 use crate::stored::{HolderRecord, Marker, RecordChange};
 
+/// While it waits for the leases of earlier terms, a leader logs the remaining time this often. Its
+/// successor continues from there, so that short terms add up.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+fn compute_expiry(remaining_ms: u16) -> Timestamp {
+    Timestamp(0) + Duration::from_millis(remaining_ms.into())
+}
+
 impl LeaseTable {
     /// Takes a record that an earlier leader has stored.
     pub fn load_record(&mut self, record: RecordChange) {
@@ -16,14 +26,22 @@ impl LeaseTable {
             RecordChange::SetHolder(..) if Mutant::NewLeaderIgnoresHolders.is_active() => {}
             RecordChange::SetHolder(id, record) => {
                 let mut holder = Holder::default();
-                if record == Some(HolderRecord::Caching) {
-                    holder.expiry = Timestamp(0) + LEADER_LEASE_DURATION;
-                    self.inherited_caching_count += 1;
-                }
+                let expiry = match record {
+                    Some(HolderRecord::Caching) => Some(Timestamp(0) + LEADER_LEASE_DURATION),
+                    Some(HolderRecord::Expiring { remaining_ms }) => {
+                        Some(compute_expiry(remaining_ms))
+                    }
+                    Some(HolderRecord::Lapsed) | None => None,
+                };
+                holder.expiry = expiry.unwrap_or_default();
+                self.inherited_expiries.extend(expiry.map(|expiry| (expiry, id)));
                 holder.silence_deadline = Timestamp(0) + SESSION_TIMEOUT;
                 holder.record = record;
                 self.inherited_count += 1;
                 self.holders.insert(id, holder);
+            }
+            RecordChange::SetEraWait { era, remaining_ms } if era == self.term.era() => {
+                self.era_expiry = compute_expiry(remaining_ms);
             }
             RecordChange::AddMarker(marker) => {
                 self.apply_record_change(record, Lsn(0));
@@ -65,10 +83,11 @@ impl LeaseTable {
         let markers = &mut self.index.markers;
         match change {
             RecordChange::SetEra(era) => self.is_era_new &= era != self.term.era(),
+            RecordChange::SetEraWait { .. } => {}
             RecordChange::SetHolder(id, record) => {
                 let holder = self.holders.get_mut(&id).expect("a record has a holder");
-                if holder.acknowledged.is_none() && holder.record == Some(HolderRecord::Caching) {
-                    self.inherited_caching_count -= 1;
+                if matches!(record, Some(HolderRecord::Lapsed) | None) {
+                    self.inherited_expiries.remove(&(holder.expiry, id));
                 }
                 (holder.record, holder.record_lsn) = (record, lsn);
             }
@@ -83,13 +102,23 @@ impl LeaseTable {
         }
     }
 
-    /// Returns true once, if the leases of an earlier term's holder have expired without its acknowledgement.
-    /// Each later leader would wait for that holder again, so a cleanup is due at once.
-    pub fn poll_inherited_expiry(&mut self) -> bool {
-        self.is_loaded
-            && self.inherited_caching_count > 0
-            && !self.has_earlier_leases()
-            && !std::mem::replace(&mut self.has_reported_inherited_expiry, true)
+    /// Returns whether a cleanup is due at once, because the wait for the leases of earlier terms has
+    /// advanced or ended. A later leader would otherwise repeat that part of it.
+    pub fn poll_inherited_progress(&mut self) -> bool {
+        let Some(expiry) = self.find_earlier_expiry().filter(|_| self.is_loaded) else {
+            return false;
+        };
+        let is_due = self.now - self.progress_time >= PROGRESS_INTERVAL
+            || self.progress_time < expiry && expiry <= self.now;
+        if is_due {
+            self.progress_time = self.now;
+        }
+        is_due
+    }
+
+    /// Rounds up. `expiry` is at most one lease away.
+    fn compute_remaining_ms(&self, expiry: Timestamp) -> u16 {
+        (expiry - self.now).as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u16::MAX)
     }
 
     /// Frees what has expired, and lists up to `max_count` changes that the stored records are due. The
@@ -105,9 +134,15 @@ impl LeaseTable {
         self.expire_histories();
 
         let has_earlier_leases = self.has_earlier_leases();
-        let era = (self.is_era_new && !has_earlier_leases).then(|| self.term.era());
-        let holders =
-            self.holders.iter().filter_map(|(&id, holder)| self.find_downgrade(id, holder));
+        let era = self.is_era_new.then(|| match self.compute_remaining_ms(self.era_expiry) {
+            0 => RecordChange::SetEra(self.term.era()),
+            remaining_ms => RecordChange::SetEraWait { era: self.term.era(), remaining_ms },
+        });
+        let mut holders = Vec::from_iter(self.holders.iter().filter_map(|(&id, holder)| {
+            Some((holder.record_lsn, self.find_downgrade(id, holder)?))
+        }));
+        // If they exceed `max_count`, the next cleanup takes the others.
+        holders.sort_by_key(|&(record_lsn, _)| record_lsn);
         let markers = self.index.markers.unreferenced.iter().copied().filter(|marker| {
             let has_inherited_holder = if marker.covers_existence() {
                 self.inherited_count > 0
@@ -116,7 +151,7 @@ impl LeaseTable {
             };
             !has_inherited_holder || !self.index.markers.states[marker].is_inherited
         });
-        let changes = era.map(RecordChange::SetEra).into_iter().chain(holders);
+        let changes = era.into_iter().chain(holders.into_iter().map(|(_, change)| change));
         changes.chain(markers.map(RecordChange::RemoveMarker)).take(max_count).collect()
     }
 
@@ -129,8 +164,12 @@ impl LeaseTable {
         let is_inherited = holder.acknowledged.is_none();
         let may_have_opens = self.now < holder.silence_deadline
             && (holder.may_have_opens || is_inherited && self.has_inherited_opens);
-        let record = may_have_opens.then_some(HolderRecord::Lapsed);
-        (self.now >= holder.expiry && holder.record.is_some() && holder.record != record)
+        let record = match self.compute_remaining_ms(holder.expiry) {
+            0 => may_have_opens.then_some(HolderRecord::Lapsed),
+            remaining_ms if is_inherited => Some(HolderRecord::Expiring { remaining_ms }),
+            _ => return None,
+        };
+        (holder.record.is_some() && holder.record != record)
             .then_some(RecordChange::SetHolder(id, record))
     }
 
@@ -177,10 +216,12 @@ impl LeaseTable {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::collections::BTreeMap;
 
     use flushline_faults::LimitName;
-    use flushline_protocol::{ClientId, ConnectionId, InodeId, LeaseAction, LeaseRequest, Term};
+    use flushline_protocol::{
+        ClientId, ConnectionId, Era, InodeId, LeaseAction, LeaseRequest, Term,
+    };
 
     use super::*;
 
@@ -195,6 +236,84 @@ mod tests {
         }
         table.add_leases(holder, objects);
         table.renew_holder(holder);
+    }
+
+    const TICK: Duration = Duration::from_millis(20);
+    const SHORT_TERM: Duration = Duration::from_millis(300);
+    const OBJECT: LeaseObject = LeaseObject::Inode(InodeId(100));
+
+    /// The stored records of one shard.
+    #[derive(Default)]
+    struct Records(BTreeMap<Vec<u8>, RecordChange>);
+
+    impl Records {
+        fn with_lease() -> Self {
+            let mut records = Self::default();
+            records.store_change(RecordChange::SetHolder(HolderId(1), Some(HolderRecord::Caching)));
+            records.store_change(RecordChange::AddMarker(Marker::for_object(&OBJECT)));
+            records
+        }
+
+        fn store_change(&mut self, change: RecordChange) {
+            match change.encode_record() {
+                (key, Some(_)) => self.0.insert(key.to_vec(), change),
+                (key, None) => self.0.remove(&*key),
+            };
+        }
+
+        fn load_table(&self, term: Term) -> LeaseTable {
+            let mut table = LeaseTable::new(term, Timestamp(0));
+            self.0.values().for_each(|&record| table.load_record(record));
+            table.finish_loading();
+            table
+        }
+
+        /// Returns the time after which a change of `OBJECT` can run, if that is within a short term.
+        fn run_short_term(&mut self, term: Term) -> Option<Duration> {
+            let (mut table, mut time) = (self.load_table(term), Duration::ZERO);
+            while table.recall_objects(&[OBJECT], None).is_err() {
+                time += TICK;
+                if time > SHORT_TERM {
+                    return None;
+                }
+                table.advance_clock(Timestamp(0) + time);
+                if table.poll_inherited_progress() {
+                    for change in table.run_cleanup(usize::MAX) {
+                        table.apply_record_change(change, Lsn(1));
+                        self.store_change(change);
+                    }
+                }
+            }
+            Some(time)
+        }
+
+        fn measure_wait(&mut self, term: Term) -> Duration {
+            let wait =
+                (0..20).find_map(|index| Some(index * SHORT_TERM + self.run_short_term(term)?));
+            wait.expect("the wait ends within 20 terms")
+        }
+    }
+
+    #[test]
+    fn short_terms_add_up_to_one_wait_for_a_dead_holder() {
+        assert_eq!(Records::with_lease().measure_wait(Term(1)), LEADER_LEASE_DURATION);
+    }
+
+    #[test]
+    fn short_terms_add_up_to_one_wait_in_each_era() {
+        let mut records = Records::default();
+        assert_eq!(records.run_short_term(Era(1).first_term()), None);
+        assert_eq!(records.measure_wait(Era(2).first_term()), LEADER_LEASE_DURATION);
+        assert_eq!(records.measure_wait(Era(2).first_term()), Duration::ZERO);
+    }
+
+    #[test]
+    fn renewal_of_an_expiring_holder_restores_the_whole_wait() {
+        let mut records = Records::with_lease();
+        assert_eq!(records.run_short_term(Term(1)), None);
+        let changes = records.load_table(Term(2)).list_missing_records(HolderId(1), [].iter());
+        changes.into_iter().for_each(|change| records.store_change(change));
+        assert_eq!(records.measure_wait(Term(3)), LEADER_LEASE_DURATION);
     }
 
     #[test]

@@ -266,7 +266,8 @@ impl Leader {
                 if context.node.is_low_on_space() {
                     self.as_participant(context).retire_decisions();
                 }
-                if context.node.is_history_current() && self.state.leases.poll_inherited_expiry() {
+                if context.node.is_history_current() && self.state.leases.poll_inherited_progress()
+                {
                     self.as_lease_manager(context).run_cleanup();
                 }
             }

@@ -118,11 +118,11 @@ fn format_waits_for_the_commands_in_flight() {
 fn newer_format_version_is_refused_and_never_formatted() {
     let mut image = build_used_image();
     edit_sector(&mut image, 0, |data| {
-        data[8] = 7;
+        data[8] = 8;
         let checksum = xxhash_rust::xxh3::xxh3_64(&data[..508]) as u32;
         data[508..].copy_from_slice(&checksum.to_le_bytes());
     });
-    let expected = Err(StoreError::UnsupportedVersion { found: 7, supported: 6 });
+    let expected = Err(StoreError::UnsupportedVersion { found: 8, supported: 7 });
     let mut store = BlockingStore::new(image.clone(), build_config());
     assert_eq!(store.run_until_idle(), expected);
     store.store.format(2);
