@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use flushline_client::Client;
-use flushline_mount::{Collector, DataDirectory, DataDirectoryError};
+use flushline_mount::{Collector, DataDirectory, DataDirectoryError, GAP_WARNING};
 
 use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
@@ -22,7 +22,10 @@ enum Command {
     /// Delete the contents of all files that have been freed, as a running mount does every second
     Collect {
         directory: PathBuf,
-        /// Also compare every object with the namespace, which finds those that a crashed mount has left
+        /// Also delete the contents of every file that the cluster lacks
+        ///
+        /// A gap in the changelog or a crashed mount can leave those. If the cluster has lost files that a backup
+        /// or its current disks still have, this deletes their contents too.
         #[arg(long)]
         scan: bool,
     },
@@ -55,15 +58,14 @@ impl Arguments {
                 DataDirectory::adopt(path, &client, cluster_id).await.map_err(describe_error)?;
             }
             let directory = DataDirectory::open(path, &client, cluster_id).await;
-            let mut collector =
-                Collector::open(Arc::new(directory.map_err(describe_error)?), &client).await?;
-            collector.catch_up().await?;
-            if !matches!(self.command, Command::Collect { scan: false, .. })
-                && !collector.collected().has_scanned
-            {
-                collector.scan_objects().await?;
+            let collector = Collector::new(Arc::new(directory.map_err(describe_error)?), &client);
+            let mut removed_count = collector.catch_up().await?;
+            if !matches!(self.command, Command::Collect { scan: false, .. }) {
+                removed_count += collector.scan_objects().await?;
+            } else if collector.has_unscanned_gap().await? {
+                eprintln!("warning: {GAP_WARNING}");
             }
-            println!("deleted the contents of {} files", collector.collected().removed_count);
+            println!("deleted the contents of {removed_count} files");
             Ok(Exit::Success)
         })
     }

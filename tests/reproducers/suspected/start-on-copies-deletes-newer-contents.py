@@ -1,17 +1,13 @@
 # Bug: LOSS-76
-# Expected failure: [1-9][0-9]* of 20 synced files give EIO
-# Seconds: 15
+# Seconds: 20
 # Cores: 1
 """A cluster starts on an older copy of all its disks, and a mount starts, which reads and writes nothing. The operator
 then puts the current disks back. No command has had `--accept-data-loss`, and nobody has unlinked a file.
 
-Expected: the files have their contents, or the objects remain somewhere below the data directory. With
---control no mount runs on the copy.
+Expected: the files have their contents. With --control no mount runs on the copy.
 """
 
-import contextlib
 import os
-import pathlib
 import time
 
 from mount_support import try_call
@@ -38,21 +34,17 @@ def main():
     run_shell("mkdir current; mv cluster/disks/* current; mv copy/* cluster/disks")
     cluster.run_command("cluster up")
     if not IS_CONTROL:
-        with contextlib.suppress(AssertionError):  # A mount may refuse the data directory.
-            cluster.start_mount("second", option)
-    time.sleep(5)
+        cluster.start_mount("second", option)
+    # The new mount first waits for the heartbeat of the previous collector.
+    time.sleep(8)
     cluster.stop_processes()
 
     run_shell("mv current/* cluster/disks")
     cluster.run_command("cluster up")
     mountpoint = cluster.start_mount("third", option)
-    stored_contents = {path.read_bytes() for path in pathlib.Path("data").rglob("*") if path.is_file()}
-    lost_names = [name for name, content in CONTENTS.items() if content not in stored_contents]
-    failure_count = sum(try_call((mountpoint / name).read_bytes) == "EIO" for name in lost_names)
-    print_event(
-        f"{len(os.listdir(mountpoint))} names exist, and {failure_count} of {len(CONTENTS)} synced files give EIO"
-    )
-    return bool(lost_names)
+    lost_count = sum(try_call((mountpoint / name).read_bytes) != content for name, content in CONTENTS.items())
+    print_event(f"{lost_count} of {len(CONTENTS)} synced files have lost their contents")
+    return lost_count > 0
 
 
 run_reproducer(main)

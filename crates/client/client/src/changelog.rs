@@ -89,6 +89,33 @@ impl Client {
         })
     }
 
+    /// Returns the entries of one shard after `after`, or after the last acknowledgement of `consumer` there. Only a
+    /// [`ChangelogReader`] orders the entries of different shards.
+    pub async fn read_changelog_page(
+        &self,
+        consumer: &Name,
+        shard: ShardId,
+        after: ChangelogPosition,
+        max_bytes: u32,
+    ) -> Result<ChangelogPage> {
+        let read_page = async || {
+            let consumer = consumer.clone();
+            let operation = Operation::ReadChangelog { shard, consumer, after, max_bytes };
+            Ok(execute_typed!(self, operation, Success::ChangelogPage(page) => *page).value)
+        };
+        match read_page().await {
+            // The shard was restored, or was added during the registration.
+            Err(Error::Errno(Errno::ENOENT)) if shard != CURSOR_SHARD => {
+                let consumer = consumer.clone();
+                self.open_changelog(consumer.clone()).await?;
+                let operation = Operation::RegisterConsumer { shard, consumer, has_gap: true };
+                self.execute_saved(operation).await?;
+                read_page().await
+            }
+            result => result,
+        }
+    }
+
     /// Moves the stored cursor of `consumer` to `cursor`, atomically, and releases the records before it. It never
     /// moves backwards. `cursor` must come from [`ChangelogReader::cursor`] on this cluster.
     pub async fn acknowledge_changelog(
@@ -181,22 +208,7 @@ impl ChangelogReader {
     }
 
     async fn fetch_page(&self, shard: ShardId, after: ChangelogPosition) -> Result<ChangelogPage> {
-        let (client, max_bytes) = (&self.client, self.merger.compute_page_bytes());
-        let read_page = async || {
-            let consumer = self.consumer.clone();
-            let operation = Operation::ReadChangelog { shard, consumer, after, max_bytes };
-            Ok(execute_typed!(client, operation, Success::ChangelogPage(page) => *page).value)
-        };
-        match read_page().await {
-            // The shard was restored, or was added during the registration.
-            Err(Error::Errno(Errno::ENOENT)) if shard != CURSOR_SHARD => {
-                let consumer = self.consumer.clone();
-                client.open_changelog(consumer.clone()).await?;
-                let operation = Operation::RegisterConsumer { shard, consumer, has_gap: true };
-                client.execute_saved(operation).await?;
-                read_page().await
-            }
-            result => result,
-        }
+        let max_bytes = self.merger.compute_page_bytes();
+        self.client.read_changelog_page(&self.consumer, shard, after, max_bytes).await
     }
 }

@@ -27,7 +27,7 @@ use flushline_client::Client;
 use fuser::{MountOption, Session, SessionACL};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-pub use self::data::{CollectedObjects, Collector, DataDirectory, DataDirectoryError, DataError};
+pub use self::data::{Collector, DataDirectory, DataDirectoryError, DataError, GAP_WARNING};
 pub use self::filesystem::Filesystem;
 pub use self::mountpoint::Mountpoint;
 use self::receivers::Receivers;

@@ -168,9 +168,8 @@ impl DataDirectory {
         Bytes::copy_from_slice(self.name.as_bytes())
     }
 
-    /// Returns a file whose lock only one collector has at a time. NFS locks only what is open for writing.
-    pub(super) fn open_lock_file(&self) -> io::Result<File> {
-        File::options().write(true).open(self.path.join(IDENTITY_FILE))
+    pub(super) fn path(&self) -> &Path {
+        &self.path
     }
 
     /// Returns the total and the available bytes.

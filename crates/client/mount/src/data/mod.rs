@@ -4,6 +4,7 @@
 //! writes go straight to the object, and the service learns the size from a report.
 
 mod collector;
+mod collector_heartbeat;
 mod directory;
 mod file;
 mod reports;
@@ -13,7 +14,7 @@ use std::io;
 
 use flushline_client::Error;
 
-pub use self::collector::{CollectedObjects, Collector};
+pub use self::collector::{Collector, GAP_WARNING};
 pub use self::directory::{DataDirectory, DataDirectoryError};
 pub(crate) use self::file::{DataFile, DataUser};
 pub(crate) use self::requests::split_io_error;
