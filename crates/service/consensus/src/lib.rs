@@ -38,4 +38,4 @@ pub use node::Node;
 pub use output::{AppliedEntries, NodeError, NodeOutput, TransferError};
 pub use payload::MAX_PROPOSAL_BYTES;
 pub use position::{ExecutedPosition, FlushedLsn, SavedPosition};
-pub use witness::WITNESS_DISK_BYTES;
+pub use witness::{WITNESS_DISK_BYTES, WitnessRecord};

@@ -16,8 +16,8 @@ use flushline_protocol::{
 };
 use flushline_store::BLANK_PREFIX_BYTES;
 
-pub use self::record::WITNESS_DISK_BYTES;
-use self::record::{RECORD_OFFSET, WitnessRecord, WriteNumber, encode_identity};
+use self::record::{RECORD_OFFSET, WriteNumber, encode_identity};
+pub use self::record::{WITNESS_DISK_BYTES, WitnessRecord};
 use crate::NodeOutput;
 use crate::context::Context;
 

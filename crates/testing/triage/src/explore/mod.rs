@@ -7,6 +7,7 @@
 mod check;
 mod corruption;
 mod recovery;
+mod witness;
 
 use std::collections::BTreeSet;
 
@@ -19,6 +20,7 @@ use crate::explore::check::Reference;
 pub use crate::explore::check::Violation;
 pub use crate::explore::corruption::list_corrupted_crashes;
 pub use crate::explore::recovery::RecoveredState;
+use crate::explore::witness::WitnessReference;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ExploreOptions {
@@ -33,7 +35,7 @@ pub struct Exploration {
     pub pending_write_count: u64,
     pub explored_state_count: u64,
     pub is_exhaustive: bool,
-    /// Whether the disk holds a store that opens if all pending writes are lost.
+    /// Whether the disk holds a store that opens if all pending writes are lost, or is a witness's.
     pub has_store: bool,
     /// The history shows injected corruption on this disk, so no state was explored.
     pub is_corrupted: bool,
@@ -77,18 +79,23 @@ pub fn explore_crash(crash: &Crash, options: ExploreOptions) -> Exploration {
     };
 
     let explored_state_count = state_count.min(options.max_state_count);
-    let reference = Reference::new(crash);
-    let results: Vec<_> = (0..explored_state_count)
-        .into_par_iter()
-        .map(|index| reference.check_state(&select_state(index), derive_state_seed(index)))
-        .collect();
+    let indexes = (0..explored_state_count).into_par_iter();
+    let (results, has_store, recovery_count) = if let Some(witness) = WitnessReference::new(crash) {
+        let results = indexes.map(|index| witness.check_state(&select_state(index)));
+        (results.collect::<Vec<_>>(), true, explored_state_count)
+    } else {
+        let reference = Reference::new(crash);
+        let results = indexes
+            .map(|index| reference.check_state(&select_state(index), derive_state_seed(index)));
+        (results.collect(), reference.has_store(), reference.recovery_count())
+    };
     let mut exploration = Exploration {
         crash_id: crash.summary.id,
         pending_write_count: crash.summary.pending_write_count,
         explored_state_count,
         is_exhaustive,
-        has_store: reference.has_store(),
-        recovery_count: reference.recovery_count(),
+        has_store,
+        recovery_count,
         ..Exploration::default()
     };
     for (result, state_index) in results.into_iter().zip(0..) {
