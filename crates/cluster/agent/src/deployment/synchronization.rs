@@ -105,8 +105,12 @@ impl Deployment {
             let mut servers = self.call_agent(agent, GetStatus {})?.servers;
             servers
                 .retain(|server| server.replica.shard == replaced.shard && server.start_count > 0);
-            if servers.iter().any(|server| Some(server.replica) > newest_member) {
-                return self.refresh_state().map(drop);
+            // The indexes of witnesses are above those of all replicas.
+            let state = self.refresh_state()?;
+            let members = state.topology.list_members(replaced.shard);
+            let mut successors = members.filter(|&member| Some(member) > newest_member);
+            if successors.any(|member| servers.iter().any(|server| server.replica == member)) {
+                return Ok(());
             }
             std::thread::sleep(REPLACEMENT_POLL_INTERVAL);
         }
