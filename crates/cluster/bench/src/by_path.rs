@@ -129,7 +129,7 @@ impl Worker for MountWorker {
 }
 
 fn call_kernel(phase: Phase, path: &Path, new_path: &Path) -> std::io::Result<Answer> {
-    let mut buffer = [0; 64];
+    let mut buffer = [0; 256];
     match phase {
         Phase::List => unreachable!("no worker runs this phase"),
         Phase::Lookup | Phase::Getattr => {}

@@ -186,7 +186,11 @@ impl PhaseOperation<'_> {
             (Phase::Readdir, _) => *answer == self.tree.listed_names,
             (Phase::Statfs, _) => matches!(answer, Answer::Capacity(1..)),
             (Phase::Getxattr | Phase::Readlink, _) => *answer == Answer::Bytes(VALUE.into()),
-            (Phase::Listxattr, _) => *answer == Answer::Names(vec![XATTR_NAME.into()]),
+            // A file can inherit an ACL, a project or a security label, but no user attribute.
+            (Phase::Listxattr, Answer::Names(names)) => {
+                names.iter().filter(|name| name.starts_with(b"user.")).eq([XATTR_NAME.as_bytes()])
+            }
+            (Phase::Listxattr, _) => false,
             // The interfaces by path return no inode for a mutation that creates none.
             (phase, Answer::Done) => {
                 !phase.creates_inode() && !matches!(phase, Phase::Lookup | Phase::Getattr)
