@@ -20,6 +20,8 @@ use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
 /// This much time without an iteration or an event is recorded as a stall of the process.
 const MIN_STALL: Duration = Duration::from_millis(250);
+/// The checker expects a result within this time from a cluster without faults.
+const FINAL_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs until [`LoadRequest::Finish`], or until standard input closes.
 pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
@@ -30,6 +32,9 @@ pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
         runner.run_iteration()?;
         let Ok(line) = lines.try_recv() else { continue };
         let request = serde_json::from_str(&line).context("invalid load request")?;
+        if request == LoadRequest::Finish {
+            runner.drain_operations()?;
+        }
         let status = serde_json::to_string(&runner.handle_request(request)?)?;
         if request == LoadRequest::Finish {
             runner.history.writer.finish()?;
@@ -168,6 +173,18 @@ impl LoadRunner {
             let deadlines =
                 share.driver.prepare_wait().into_iter().chain(share.workload.next_deadline());
             poller.set_deadline(index, deadlines.min().unwrap_or(Timestamp(u64::MAX)));
+        }
+        Ok(())
+    }
+
+    /// Returns at an instant without a pending operation, or after [`FINAL_DRAIN_TIMEOUT`]. A client can start
+    /// one by itself after the controller's last poll, for example to save the handle of a cached open.
+    fn drain_operations(&mut self) -> anyhow::Result<()> {
+        let deadline = read_clock() + FINAL_DRAIN_TIMEOUT;
+        let mut status = self.handle_request(LoadRequest::Stop)?;
+        while status.pending_count > 0 && read_clock() < deadline {
+            self.run_iteration()?;
+            status = self.handle_request(LoadRequest::GetStatus)?;
         }
         Ok(())
     }
