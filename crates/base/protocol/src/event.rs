@@ -360,12 +360,20 @@ pub enum EntryLabel {
     InodePinned(InodeId),
     /// Rejects every client of the node from here on.
     NodeFenced(crate::ClientNodeId),
+    /// Registers on an added shard a consumer of the changelog that it lacked.
+    ConsumerAdded(crate::Name),
 }
 
 impl EntryLabel {
     /// The entries that consensus appends by itself have an empty label.
     pub fn from_bytes(label: &[u8]) -> Self {
-        crate::codec::decode(label).unwrap_or(Self::Internal)
+        Self::decode_with_error(label).0
+    }
+
+    /// Also returns the `ENOSPC` or `EDQUOT` with which the entry fails its mutation. That follows the
+    /// label, because neither results from the namespace.
+    pub fn decode_with_error(label: &[u8]) -> (Self, Option<crate::Errno>) {
+        crate::codec::decode_extended(label).unwrap_or((Self::Internal, None))
     }
 }
 

@@ -427,6 +427,7 @@ impl Campaign {
                     )
                 }),
             has_lock_records: !self.schedule.external_faults,
+            has_polled_entries: self.schedule.external_faults,
             may_drop_sessions: self.limits.contains_key(&LimitName::CachedSessions),
         }
     }

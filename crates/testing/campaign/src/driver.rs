@@ -76,7 +76,9 @@ pub trait Driver {
 
     /// Stops the clients for good, and keeps their results.
     fn finish_load(&mut self) -> anyhow::Result<()> {
-        self.get_results_mut().load_results = self.call_load(LoadRequest::Finish)?.results;
+        let status = self.call_load(LoadRequest::Finish)?;
+        let results = self.get_results_mut();
+        (results.load_results, results.completed_count) = (status.results, status.counts.completed);
         Ok(())
     }
 

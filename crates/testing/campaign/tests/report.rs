@@ -147,13 +147,15 @@ fn overload_is_measured_against_the_best_phase_and_the_first_latency() {
 #[test]
 fn results_after_the_load_do_not_count_as_throughput() {
     let mut results = RunResults { load_time: Duration::from_secs(2), ..build_results() };
-    let latency = Latency { operation_count: 100, ..Latency::default() };
-    let start_time = results.schedule.load_start_time;
-    let measurements = &mut results.check.measurements;
-    measurements.timeline =
-        (0..3).map(|second| (start_time + Duration::from_secs(second), latency)).collect();
-    measurements.operations.completed = 300;
-    assert_eq!(build_report("", results).operations.per_s, 100.0);
+    (results.is_campaign, results.completed_count) = (true, 300);
+    (results.load.completed, results.load.completed_renames) = (200, 10);
+    // The checker counts requests.
+    results.check.measurements.operations.completed = 900;
+    let operations = build_report("", results).operations;
+    assert_eq!(
+        (operations.completed, operations.per_s, operations.renames_per_s),
+        (300, 100.0, 5.0)
+    );
 }
 
 #[test]
@@ -279,7 +281,7 @@ fn starved_run_is_advised_half_the_rate_that_it_served() {
     let mut results = build_results();
     (results.is_campaign, results.core_count) = (true, Some(2));
     (results.command, results.load_time) = ("flushline run".into(), Duration::from_secs(1));
-    results.check.measurements.operations.completed = 250;
+    results.load.completed = 250;
     let build_advice = |results| {
         let text = "load.ops_per_s = 1000";
         Report::new(&Campaign::parse_text("test", text, &[]).unwrap(), results).advice

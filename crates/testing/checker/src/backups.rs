@@ -9,8 +9,9 @@ use flushline_protocol::{InternalRecordCounts, LogPosition, Lsn, ShardId, Timest
 use crate::execution::Cut;
 use crate::final_state::ShardSummary;
 use crate::model::ShardState;
+use crate::partition::END_OF_TIME;
 use crate::rule::Findings;
-use crate::{Actor, BackupCounts, Rule, Step};
+use crate::{Actor, BackupCounts, Config, Rule, Step};
 
 /// A restored shard skips at least this many inode numbers, which the original may have granted.
 const MIN_SKIPPED_NUMBER_COUNT: u64 = 1 << 40;
@@ -34,18 +35,18 @@ pub(crate) fn check_backups(
     backups: &BTreeMap<u32, Backup>,
     shards: &[ShardSummary],
     build_initial_state: &dyn Fn(ShardId) -> ShardState,
-    clock_uncertainty: Duration,
+    &Config { clock_uncertainty, has_polled_entries, .. }: &Config,
     findings: &mut Findings,
 ) -> BackupCounts {
     let mut counts = BackupCounts::default();
     for (number, backup) in backups {
         let mut last_cut = None;
         for (time, positions) in &backup.cuts {
-            let cut = ClusterCut::find_entries(shards, positions, *time + clock_uncertainty)
-                .and_then(|cut| {
-                    cut.check_transactions()?;
-                    cut.check_real_time(shards, backup.start, clock_uncertainty).map(|()| cut)
-                });
+            let deadline = if has_polled_entries { END_OF_TIME } else { *time + clock_uncertainty };
+            let cut = ClusterCut::find_entries(shards, positions, deadline).and_then(|cut| {
+                cut.check_transactions()?;
+                cut.check_real_time(shards, backup.start, clock_uncertainty).map(|()| cut)
+            });
             let step = Step::new(*time, Actor::Harness, format!("cuts backup {number}"));
             let report_error = |(reason, evidence): CutError| {
                 findings.report_step(Rule::InconsistentBackup, None, step, &reason, evidence)

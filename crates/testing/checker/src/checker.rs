@@ -53,6 +53,8 @@ pub struct Config {
     pub has_early_refusals: bool,
     /// Whether the servers record each wait for a lock.
     pub has_lock_records: bool,
+    /// Whether the time of an entry is that at which the controller read its label, any time after it was saved.
+    pub has_polled_entries: bool,
 }
 
 /// Checks one history, which starts with empty logs on the initial namespace.

@@ -152,6 +152,7 @@ pub(crate) fn describe_label(label: &EntryLabel) -> String {
     match label {
         EntryLabel::BackupCut => "the cut of a backup".into(),
         EntryLabel::NodeFenced(node) => format!("the fence of {node}"),
+        EntryLabel::ConsumerAdded(name) => format!("the registration of the consumer {name:?}"),
         EntryLabel::InodePinned(inode) => format!("the pin of {}", describe_inode(*inode)),
         EntryLabel::Internal => "an internal entry".into(),
         EntryLabel::Executed(id) => format!("the execution of {id}"),

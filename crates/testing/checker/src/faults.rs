@@ -1,6 +1,6 @@
 //! When each shard was under an injected fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use flushline_faults::ActionKind;
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::partition::END_OF_TIME;
 use crate::{Actor, Step};
 
 /// How long after the end of a fault clients may still be retrying, and timers still firing.
@@ -17,10 +18,18 @@ const EXPLAINED_ACTION_COUNT: usize = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum FaultEvent {
-    Started { id: u32, description: String, shards: Vec<ShardId> },
+    Started {
+        id: u32,
+        description: String,
+        shards: Vec<ShardId>,
+    },
     Ended(u32),
     Action(u32, ReplicaId, ActionKind),
     ServiceStarted(ShardId),
+    /// The leader has been stopped, or has stepped down.
+    ServiceStopped(ShardId),
+    /// The pause of the leader has ended, and it has no successor.
+    LeaderResumed(ShardId),
 }
 
 #[derive(Clone)]
@@ -43,8 +52,9 @@ pub(crate) struct FaultTimeline {
     /// When a leader started to serve or was thawed, in that order.
     service_starts: Vec<(Timestamp, ShardId)>,
     actions: Vec<(Timestamp, u32, ReplicaId, ActionKind)>,
-    /// The start of each outage that has not ended. It is one only if a leader starts to serve.
+    /// The start of each outage that has not ended. It is one only if a leader stops or starts to serve.
     outage_starts: BTreeMap<ShardId, Timestamp>,
+    leaderless_shards: BTreeSet<ShardId>,
     /// From the first action that stopped a replica until a leader served again, ordered by their ends.
     outages: Vec<(Range<Timestamp>, ShardId)>,
 }
@@ -62,6 +72,8 @@ impl FaultTimeline {
             FaultEvent::Ended(id) => self.end_fault(time, id),
             FaultEvent::Action(id, replica, action) => self.add_action(time, id, replica, action),
             FaultEvent::ServiceStarted(shard) => self.add_service_start(time, shard),
+            FaultEvent::ServiceStopped(shard) => _ = self.leaderless_shards.insert(shard),
+            FaultEvent::LeaderResumed(shard) => _ = self.leaderless_shards.remove(&shard),
         }
     }
 
@@ -103,17 +115,21 @@ impl FaultTimeline {
 
     fn add_service_start(&mut self, time: Timestamp, shard: ShardId) {
         self.service_starts.push((time, shard));
+        self.leaderless_shards.remove(&shard);
         self.outages.extend(self.outage_starts.remove(&shard).map(|start| (start..time, shard)));
     }
 
-    /// Yields the outages of the shards that `is_needed` which have ended after `since`, the latest first.
+    /// Yields the outages of the shards that `is_needed` which last beyond `since`, the latest end first.
     pub fn iter_outages(
         &self,
         since: Timestamp,
         is_needed: impl Fn(ShardId) -> bool,
     ) -> impl Iterator<Item = Range<Timestamp>> {
+        let open = (self.leaderless_shards.iter())
+            .filter_map(|shard| Some((*self.outage_starts.get(shard)?..END_OF_TIME, *shard)));
         let recent = self.outages.iter().rev().take_while(move |(outage, _)| outage.end > since);
-        recent.filter(move |(_, shard)| is_needed(*shard)).map(|(outage, _)| outage.clone())
+        let outages = open.chain(recent.cloned());
+        outages.filter(move |(_, shard)| is_needed(*shard)).map(|(outage, _)| outage)
     }
 
     /// Yields the parts of `period` in which no shard that `is_needed` had an outage, the latest first.
@@ -139,7 +155,9 @@ impl FaultTimeline {
         period: Range<Timestamp>,
         is_needed: impl Fn(ShardId) -> bool,
     ) -> Duration {
-        if self.outages.last().is_none_or(|(outage, _)| outage.end <= period.start) {
+        if self.leaderless_shards.is_empty()
+            && self.outages.last().is_none_or(|(outage, _)| outage.end <= period.start)
+        {
             return Duration::ZERO;
         }
         period.end - period.start - self.iter_uptimes(period, is_needed).sum::<Duration>()
@@ -248,5 +266,21 @@ mod tests {
             faults.find_longest_uptime(period, |shard| shard.0 < shard_count).as_nanos()
         };
         assert_eq!([find_uptime(0, 1), find_uptime(0, 2), find_uptime(22, 3)], [70, 50, 10]);
+    }
+
+    /// VERDICT-72.
+    #[test]
+    fn outage_counts_before_its_end_once_the_leader_has_stopped() {
+        let mut faults = FaultTimeline::new(1);
+        let replica = ReplicaId { shard: ShardId(0), index: ReplicaIndex(0) };
+        faults.start_fault(Timestamp(10), 1, String::new(), vec![replica.shard]);
+        faults.add_action(Timestamp(10), 1, replica, ActionKind::PowerOff);
+        let sum_outages =
+            |faults: &FaultTimeline| faults.sum_outages(Timestamp(4)..Timestamp(50), |_| true);
+        assert_eq!(sum_outages(&faults), Duration::ZERO);
+        faults.apply_event(Timestamp(20), FaultEvent::ServiceStopped(replica.shard));
+        assert_eq!(sum_outages(&faults).as_nanos(), 40);
+        faults.add_service_start(Timestamp(30), replica.shard);
+        assert_eq!(sum_outages(&faults).as_nanos(), 20);
     }
 }

@@ -84,7 +84,7 @@ impl FinalChecks {
                 &self.router.backups,
                 &self.shards,
                 &build_state,
-                uncertainty,
+                &self.config,
                 &mut findings,
             );
             self.check_subscriptions(&mut findings);

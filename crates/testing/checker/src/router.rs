@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flushline_faults::CrashPoint;
+use flushline_faults::{ActionKind, CrashPoint};
 use flushline_history::{HarnessEvent, Sent, ServerEvent, Source};
 use flushline_protocol::{ReplicaId, RequestId, ShardId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -125,6 +125,18 @@ impl Router {
         self.faults.apply_event(time, event);
     }
 
+    /// Does nothing unless `replica` is the latest leader of its shard.
+    fn stop_service(&mut self, time: Timestamp, replica: ReplicaId) {
+        if self.is_leader(replica) {
+            self.add_fault_event(time, FaultEvent::ServiceStopped(replica.shard));
+        }
+    }
+
+    fn is_leader(&self, replica: ReplicaId) -> bool {
+        let failovers = self.failovers.get(usize::from(replica.shard.0));
+        failovers.is_some_and(|failovers| failovers.is_leader(replica))
+    }
+
     /// Call it once the lanes have reported on the window.
     pub fn finish_window(&mut self) {
         self.clients.finish_window(self.now, |time, shard, term| {
@@ -240,6 +252,7 @@ impl Router {
                 self.update_coverage(time, replica, |coverage| coverage.clock_jumps += 1)
             }
             ServerEvent::StoppedLeading => {
+                self.stop_service(time, replica);
                 self.waits.remove_waits(|other| other == replica);
                 if !self.faults.was_faulted(replica.shard, time) {
                     self.clients.add_spurious_election(time, replica.shard);
@@ -251,6 +264,7 @@ impl Router {
                 }
                 self.freeze_count += 1;
                 failovers.stop_replica(time, replica);
+                self.stop_service(time, replica);
             }
             ServerEvent::Thawed if failovers.is_leader(replica) => {
                 failovers.resume_replica(replica);
@@ -284,6 +298,12 @@ impl Router {
                 }
                 self.freezes.add_action(time, replica, action);
                 self.add_fault_event(time, FaultEvent::Action(fault_id, replica, action));
+                // After any other action, a leader that stops to serve records that itself.
+                if action.ends_process() || action == ActionKind::Pause {
+                    self.stop_service(time, replica);
+                } else if action == ActionKind::Resume && self.is_leader(replica) {
+                    self.add_fault_event(time, FaultEvent::LeaderResumed(replica.shard));
+                }
             }
             HarnessEvent::ShardsAdded { count, .. } => self.added_shard_count += count,
             HarnessEvent::ClocksCompared { .. } => {}

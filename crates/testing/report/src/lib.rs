@@ -16,10 +16,11 @@ mod tables;
 mod time;
 mod violations;
 
-use std::{fmt, fs, io};
+use std::{fs, io};
 
 pub use comparison::compare_reports;
 use flushline_campaign::Report;
+use flushline_campaign::escape_control_characters;
 use flushline_checker::Violation;
 use flushline_faults::Promise;
 use flushline_history::RunDirectory;
@@ -33,20 +34,6 @@ pub fn write_reports(report: &Report, directory: &RunDirectory) -> io::Result<()
     fs::write(directory.path().join("junit.xml"), junit)?;
     let page = escape_control_characters(page::render_page(report, directory).0);
     fs::write(directory.path().join("report.html"), page)
-}
-
-/// Replaces the characters that XML or HTML forbids, even as entities, by escapes such as `\u{1b}`.
-fn escape_control_characters(text: impl fmt::Display) -> String {
-    let mut escaped = String::new();
-    for character in text.to_string().chars() {
-        let is_noncharacter = matches!(character, '\u{fffe}' | '\u{ffff}');
-        if is_noncharacter || (character.is_control() && character != '\n') {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
-    }
-    escaped
 }
 
 enum PromiseVerdict<'a> {

@@ -4,7 +4,7 @@
 //! that replica's stream on the controller. A saved entry stays in the retained log of a quorum, so
 //! a label that was not read before a power loss is read after it. A restarted replica is read from
 //! the start of its log again, which lets the checker compare what it recovered with what was saved.
-//! Events are timestamped later than they happened, which can only make the checker more lenient.
+//! Events are timestamped later than they happened, so no rule may take their times for lower bounds.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +16,7 @@ use anyhow::{bail, ensure};
 use flushline_agent::Deployment;
 use flushline_campaign::{Campaign, Observation};
 use flushline_history::{EntryLabel, Event, RunDirectory, ServerEvent, Source, StreamWriter};
-use flushline_protocol::{AdminReply, AdminRequest, LabelPage, Lsn, ReplicaId, Role, Term};
+use flushline_protocol::{AdminReply, AdminRequest, Errno, LabelPage, Lsn, ReplicaId, Role, Term};
 use flushline_transport::{BlockingConnection, read_clock};
 
 use crate::run::join_thread;
@@ -138,8 +138,14 @@ impl Poller {
             self.stream.append(now, &Event::Server(event))?;
         }
         for &(position, ref label) in &labels {
-            let event = ServerEvent::Applied { position, entry: EntryLabel::from_bytes(label) };
-            self.stream.append(now, &Event::Server(event))?;
+            let (entry, error) = EntryLabel::decode_with_error(label);
+            let claim = error.map(|errno| match errno {
+                Errno::EDQUOT => ServerEvent::OverQuota { position },
+                _ => ServerEvent::OutOfSpace { position },
+            });
+            for event in claim.into_iter().chain([ServerEvent::Applied { position, entry }]) {
+                self.stream.append(now, &Event::Server(event))?;
+            }
             self.cursor = position.lsn;
         }
         let has_more = !labels.is_empty() && self.cursor < status.log.frontier.lsn;

@@ -123,3 +123,17 @@ fn a_burst_of_cross_shard_renames_causes_no_timeout() {
         max_overload_recovery_s = 15";
     (1..=4).into_par_iter().for_each(|seed| assert_seed_passes(text, seed));
 }
+
+/// VERDICT-72. The outages are twice as long as the deadline.
+#[test]
+fn operations_that_end_inside_an_outage_have_no_net_latency_and_are_not_healthy() {
+    let text = "
+        namespace.files = 1000
+        load = { ops_per_s = 500, operation_deadline_s = 4, mix_percent = { create = 70, fsync = 30 } }
+        faults = [{ kind = 'power-loss', target = 'cluster', duration_s = 8, count = 3 }]";
+    let campaign = Campaign::parse_text("test.toml", text, &[]).unwrap();
+    let report = run_seed(&campaign, 1, &RunOptions::default()).unwrap();
+    assert!(report.operations.timed_out > 0 && report.latency_ms.max >= 4000.0, "{report}");
+    assert!(report.net_latency_ms.max < 2000.0, "{report}");
+    assert!(report.healthy_latency_ms.percentiles.max < 2000.0, "{report}");
+}

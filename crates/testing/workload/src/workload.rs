@@ -10,8 +10,8 @@ use flushline_client_core::{
 };
 use flushline_dataset::Dataset;
 use flushline_protocol::{
-    Call, ClientId, ClientNodeId, Durability, FileKind, FileTime, Operation, RequestId, ShardId,
-    Success, Timestamp,
+    Call, ClientId, ClientNodeId, Durability, FileKind, FileTime, Operation, OperationKind,
+    RequestId, ShardId, Success, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,9 @@ pub struct LoadCounts {
     pub offered: u64,
     /// Those that returned, with any result.
     pub returned: u64,
+    /// Those of `returned` that succeeded or have an errno. A path resolution is one operation.
+    pub completed: u64,
+    pub completed_renames: u64,
     pub succeeded: u64,
     /// The rename patterns that were issued.
     pub patterns: PatternCounts,
@@ -86,6 +89,8 @@ impl std::iter::Sum for LoadCounts {
             scheduled: sum.scheduled + next.scheduled,
             offered: sum.offered + next.offered,
             returned: sum.returned + next.returned,
+            completed: sum.completed + next.completed,
+            completed_renames: sum.completed_renames + next.completed_renames,
             succeeded: sum.succeeded + next.succeeded,
             patterns: std::array::from_fn(|index| sum.patterns[index] + next.patterns[index]),
         })
@@ -97,6 +102,7 @@ impl std::iter::Sum for LoadCounts {
 pub struct Context {
     effect: Effect,
     is_watch: bool,
+    is_rename: bool,
     /// The operation, if the path cache learns from its result.
     path_mutation: Option<Box<Operation>>,
     due: Timestamp,
@@ -466,6 +472,9 @@ impl Workload {
     }
 
     fn count_result(&mut self, now: Timestamp, context: &Context, failure: Option<Failure>) {
+        let is_completed = matches!(failure, None | Some(Failure::Errno(_)));
+        self.counts.completed += u64::from(is_completed);
+        self.counts.completed_renames += u64::from(is_completed && context.is_rename);
         self.counts.succeeded += u64::from(failure.is_none());
         if let Some(index) = context.results_index {
             self.results[index].1.record_result(failure, now - context.due);
@@ -497,13 +506,7 @@ impl Workload {
             ScheduleEvent::StartPhase(name) => return self.start_phase(due, group_index, name),
             ScheduleEvent::Arrival if due < self.min_arrival_time => {
                 self.counts.scheduled += 1;
-                let context = Context {
-                    effect: Effect::None,
-                    is_watch: false,
-                    due,
-                    results_index,
-                    path_mutation: None,
-                };
+                let context = Context { due, results_index, ..Context::default() };
                 return self.count_result(now, &context, Some(Failure::QueueFull));
             }
             ScheduleEvent::Arrival => {
@@ -584,7 +587,8 @@ impl Workload {
         let is_watch = matches!((&operation, &effect), (Operation::Watch { .. }, Effect::None));
         let path_mutation =
             self.resolutions.is_cache_affected_by(&operation).then(|| Box::new(operation.clone()));
-        let context = Context { effect, is_watch, path_mutation, due, results_index };
+        let is_rename = operation.kind() == OperationKind::Rename;
+        let context = Context { effect, is_watch, is_rename, path_mutation, due, results_index };
         self.counts.scheduled += 1;
         if core.pending_count() >= MAX_PENDING_OPERATIONS {
             if let Some(worker) = context.effect.find_worker() {

@@ -28,6 +28,7 @@ pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
 pub use self::starvation::{MachineContents, Starvation, filter_starved_violations};
+pub use self::summary::escape_control_characters;
 pub use self::time::*;
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
@@ -67,7 +68,10 @@ pub struct RunResults {
     pub load_start: Timestamp,
     /// For how long the load ran.
     pub load_time: Duration,
+    /// At the end of `load_time`, so that a backlog does not count as throughput.
     pub load: LoadCounts,
+    /// `load.completed` after the backlog has drained.
+    pub completed_count: u64,
     pub load_results: BTreeMap<String, LoadResults>,
     pub schedule: ScheduleReport,
     pub check: CheckReport,
@@ -191,15 +195,20 @@ pub struct Operations {
     pub offered: u64,
     /// Those of `offered` that a client rejected without sending them.
     pub refused: u64,
+    /// Those of `offered` that returned a result, which may be an errno.
     pub completed: u64,
     #[serde(default)]
     pub timed_out: u64,
     /// Mutations that were reported as not executed, after a provisional reply or not.
     #[serde(default)]
     pub lost: u64,
+    /// Counts requests: also those of a path resolution, and those that clients issue by themselves.
     pub checked: u64,
     pub provisional_lost: u64,
+    /// Of the operations that completed before the load stopped.
     pub per_s: f64,
+    #[serde(default)]
+    pub renames_per_s: f64,
 }
 
 /// Milliseconds; all 0 if `count` is.
@@ -299,7 +308,7 @@ impl Report {
         results.harness_rules.extend(harness_violations.iter().map(|violation| violation.rule));
         violations.extend(harness_violations);
         violations.sort_by_key(|violation| violation.time);
-        let faults = results.schedule.faults;
+        let (faults, load_s) = (results.schedule.faults, results.load_time.as_secs_f64());
         let mut report = Self {
             version: REPORT_VERSION,
             verdict: Verdict::Error,
@@ -309,7 +318,7 @@ impl Report {
             is_campaign: results.is_campaign,
             has_external_faults: campaign.schedule.external_faults,
             wall_s: results.wall_time.as_secs_f64(),
-            load_s: results.load_time.as_secs_f64(),
+            load_s,
             load_start_time: results.schedule.load_start_time,
             shard_count: campaign.cluster.shards,
             violations,
@@ -325,6 +334,12 @@ impl Report {
             operations: Operations {
                 scheduled: results.load.scheduled,
                 offered: results.load.offered,
+                completed: match results.is_campaign {
+                    true => results.completed_count.max(results.load.completed),
+                    false => measurements.operations.completed,
+                },
+                per_s: divide_count(results.load.completed, load_s),
+                renames_per_s: divide_count(results.load.completed_renames, load_s),
                 ..Operations::default()
             },
             load: results.load_results.into_iter().map(|(name, it)| (name, it.into())).collect(),
@@ -353,6 +368,9 @@ impl Report {
         campaign: &Campaign,
         measurements: Measurements,
     ) -> Vec<RequirementResult> {
+        // The `operations` of an earlier release lack this rate.
+        let rename_rate = self.requirements.iter().find(|result| result.key == "renames_per_s");
+        self.operations.renames_per_s = rename_rate.and_then(|it| it.measured).unwrap_or_default();
         self.apply_measurements(campaign, measurements, self.load_start_time);
         self.requirements
     }
@@ -371,7 +389,6 @@ impl Report {
         self.spurious_election_count = elections.count() as u64;
         self.operations = Operations {
             refused: operations.refused,
-            completed: operations.completed,
             timed_out: operations.timed_out,
             lost: operations.lost,
             checked: operations.checked,
@@ -390,7 +407,6 @@ impl Report {
         self.overload =
             Overload::measure_phases(campaign, load_start, dropped_count, &measurements.timeline);
         self.measurements = measurements;
-        self.operations.per_s = self.compute_rate(self.operations.completed);
         self.quorum_loss_stall_ms = self.measure_quorum_loss_stalls();
         self.requirements = campaign.require.evaluate(self);
         if self.is_campaign {
@@ -408,15 +424,6 @@ impl Report {
         let (path, text) = (directory.report_path(), serde_json::to_string_pretty(self)? + "\n");
         // A truncated report would make `check` refuse the whole directory.
         std::fs::write(&path, text).inspect_err(|_| _ = std::fs::remove_file(&path))
-    }
-
-    /// Returns `result_count` per second of load. All results after the load are deducted, so that a
-    /// backlog does not count as throughput.
-    fn compute_rate(&self, result_count: u64) -> f64 {
-        let load_end = self.load_start_time + Duration::from_secs_f64(self.load_s);
-        let late = self.measurements.timeline.iter().filter(|(start, _)| *start >= load_end);
-        let late_count = late.map(|(_, latency)| latency.operation_count).sum();
-        divide_count(result_count.saturating_sub(late_count), self.load_s)
     }
 
     /// Returns the duration that the requirements judge. After a loss of the quorum, it leaves out the

@@ -146,10 +146,8 @@ impl Requirements {
         let [thread_count, rss_bytes] =
             [coverage.server_threads, report.storage.max_server_rss_bytes]
                 .map(|sample| (sample > 0).then_some(sample));
-        // Clients request ids by themselves, even without a load.
-        let completed_count = report.operations.completed.min(report.operations.offered);
         let counts = [
-            ("completed_operations", self.completed_operations, completed_count),
+            ("completed_operations", self.completed_operations, report.operations.completed),
             ("cached_operations", self.cached_operations, measurements.operations.cached),
             ("effective_faults", self.effective_faults, report.count_effective_faults()),
             ("failovers", self.failovers, report.failover_count),
@@ -251,7 +249,7 @@ impl Requirements {
             ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing),
             ("replayed_crashes_percent", min_replayed, replayed),
             ("ops_per_s", self.ops_per_s, Some(operations.per_s)),
-            ("renames_per_s", self.renames_per_s, Some(report.compute_rate(rename_count))),
+            ("renames_per_s", self.renames_per_s, Some(operations.renames_per_s)),
             ("cross_shard_rename_percent", self.cross_shard_rename_percent, cross_shard),
             ("overload_factor", self.overload_factor, overload.map(|result| result.factor)),
             (

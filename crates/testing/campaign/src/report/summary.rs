@@ -17,10 +17,25 @@ impl fmt::Display for Report {
         rows.extend(self.coverage.describe_groups());
         rows.extend(self.list_findings());
         for (label, text) in rows {
-            writeln!(formatter, "{label:<16} {text}")?;
+            writeln!(formatter, "{label:<16} {}", escape_control_characters(text))?;
         }
         Ok(())
     }
+}
+
+/// Replaces the characters that control a terminal, or that XML or HTML forbids even as entities,
+/// by escapes such as `\u{1b}`.
+pub fn escape_control_characters(text: impl fmt::Display) -> String {
+    let mut escaped = String::new();
+    for character in text.to_string().chars() {
+        let is_noncharacter = matches!(character, '\u{fffe}' | '\u{ffff}');
+        if is_noncharacter || (character.is_control() && character != '\n') {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
 }
 
 impl Operations {
@@ -71,7 +86,7 @@ impl Report {
 
     fn list_measurements(&self) -> Vec<(&'static str, String)> {
         let Self { operations, coverage, storage, cpu_s, healthy_latency_ms: healthy, .. } = self;
-        let campaign = format!("{}, seed {}", self.campaign, self.seed);
+        let campaign = format!("{}, seed {}", self.campaign.escape_debug(), self.seed);
         let failovers = format!(
             "{} verified, {} spurious elections",
             self.failover_count, self.spurious_election_count

@@ -298,7 +298,8 @@ impl Lane {
                 session.fsyncs.add_outcome(id, time, summary, HistoryVersion::Current);
                 self.process.unresolved.remove(&id);
                 match session.unresolved.remove(&id.sequence) {
-                    Some(shard) => {
+                    Some(mutation @ (shard, _)) => {
+                        session.add_unresolved_wait(time, mutation, faults);
                         self.route_input(time, shard, ShardInput::Completed(id, completion))
                     }
                     None => outputs.findings.report_unmatched(id),
@@ -603,6 +604,9 @@ impl Lane {
         let fsync = &mut self.operations[slot.to_index()];
         let session = &mut self.sessions[fsync.invocation.session_index as usize];
         let latest_fsync = *session.pending_fsyncs.last().expect("`fsync` is pending");
+        for mutation in Vec::from_iter(session.unresolved.values().copied()) {
+            session.add_unresolved_wait(time, mutation, faults);
+        }
         session.pending_fsyncs.remove(&fsync.invocation.id.sequence);
         session.fsyncs.check_fsync(fsync, time, unsaved, latest_fsync, &mut outputs.findings);
         let blocked_until = session.get_blocked_until(fsync);

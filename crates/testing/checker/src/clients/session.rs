@@ -9,6 +9,7 @@ use super::input::{CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
 use super::order::OrderAudit;
 use super::overload::MIN_BACKLOG_DELAY;
+use crate::faults::FaultTimeline;
 use crate::request::HistoryVersion;
 use crate::rule::Findings;
 
@@ -44,8 +45,8 @@ impl ReplyWindow {
 #[derive(Default)]
 pub(super) struct Session {
     pub pending_fsyncs: BTreeSet<Sequence>,
-    /// The origins of the mutations that timed out and that fsync covers.
-    pub unresolved: BTreeMap<Sequence, ShardId>,
+    /// The origins of the mutations that timed out and that fsync covers, each with its scheduled time.
+    pub unresolved: BTreeMap<Sequence, (ShardId, Timestamp)>,
     /// When an async mutation, for which later operations may wait, was last answered after a delay.
     pub last_delayed_result: Timestamp,
     /// When a provisional mutation last timed out, which fails the mutations that wait for it.
@@ -95,8 +96,8 @@ impl Session {
                 operation.invocation.version,
             );
             if completion == CompletionSummary::TimedOut {
-                self.unresolved
-                    .insert(operation.invocation.id.sequence, operation.invocation.shard);
+                let Invocation { shard, scheduled, .. } = operation.invocation;
+                self.unresolved.insert(id.sequence, (shard, scheduled));
             }
             self.last_settled_shard = operation.invocation.shard;
         }
@@ -113,6 +114,19 @@ impl Session {
         if operation.is_faulted && operation.invocation.is_mutation && blocks_successors {
             self.blocked_until = Some(now.time);
             self.blocking_ends.extend(operation.iter_shards().map(|shard| (shard, now.time)));
+        }
+    }
+
+    /// An fsync may have waited until `now` for the outcome of `mutation`, an element of `unresolved`.
+    pub fn add_unresolved_wait(
+        &mut self,
+        now: Timestamp,
+        (shard, scheduled): (ShardId, Timestamp),
+        faults: &FaultTimeline,
+    ) {
+        if !self.pending_fsyncs.is_empty() && faults.was_faulted(shard, scheduled) {
+            self.blocked_until = Some(now);
+            self.blocking_ends.insert(shard, now);
         }
     }
 

@@ -429,6 +429,11 @@ impl Executor {
             EntryLabel::NodeFenced(node) => {
                 self.verdicts.report_mismatch(self.sessions.fences.check_cause(node, &entry))
             }
+            EntryLabel::ConsumerAdded(ref consumer) => {
+                let (shard, consumer) = (self.model.state.shard, consumer.clone());
+                let operation = Operation::RegisterConsumer { shard, consumer, has_gap: false };
+                self.model.changelog.add_consumer_call(&entry, &operation);
+            }
             EntryLabel::Internal | EntryLabel::Decided { .. } => {}
         }
     }

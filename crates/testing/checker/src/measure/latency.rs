@@ -154,7 +154,7 @@ fn list_waits(
         (WaitCause::Transaction, operation.transaction_messages.to_period(scheduled)),
         (WaitCause::Client, scheduled..sent.max(blocked_until.unwrap_or_default())),
     ];
-    for outage in outages {
+    for outage in outages.map(|outage| outage.start..outage.end.min(now)) {
         waits.extend([(WaitCause::Backlog, outage.end..now), (WaitCause::Outage, outage)]);
     }
     waits

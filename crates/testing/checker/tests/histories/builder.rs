@@ -385,6 +385,7 @@ impl History {
             may_drop_sessions: false,
             has_early_refusals: false,
             has_lock_records: true,
+            has_polled_entries: false,
         }
     }
 

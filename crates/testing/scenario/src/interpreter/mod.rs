@@ -215,8 +215,9 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         };
         let (path, row) = (self.case.path.display(), self.case.format_row());
         let first_index = self.executed_lines.len().saturating_sub(EXPLAINED_LINE_COUNT);
-        let message =
-            format!("{path}:{location}{row}\n    expected: {expected}\n    actual:   {actual}");
+        let message = flushline_campaign::escape_control_characters(format_args!(
+            "{path}:{location}{row}\n    expected: {expected}\n    actual:   {actual}"
+        ));
         self.violations.push(Violation {
             evidence: self.executed_lines[first_index..].to_vec(),
             timeout,

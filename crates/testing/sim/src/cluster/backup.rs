@@ -129,8 +129,14 @@ impl<T> Cluster<T> {
         connection: ConnectionId,
         reply: AdminReply,
     ) {
-        if let (AdminReply::Quotas(quotas), Some(copy)) = (&reply, &mut self.quota_copy) {
-            return copy.record_reply(from.shard, quotas);
+        match &reply {
+            AdminReply::Consumers(names) => {
+                return self.consumer_copy.record_reply(from.shard, names.clone());
+            }
+            AdminReply::Quotas(quotas) => {
+                return self.quota_copy.record_reply(from.shard, quotas.clone());
+            }
+            _ => {}
         }
         match self.backups.links.get(&from).filter(|link| link.connection == connection) {
             Some(&link) => self.send_backup_message(BackupEvent::ToCoordinator(link, Some(reply))),

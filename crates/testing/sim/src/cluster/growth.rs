@@ -7,9 +7,7 @@ use std::time::Duration;
 use flushline_campaign::ActionId;
 use flushline_control::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
 use flushline_dataset::{Dataset, NamespaceConfig};
-use flushline_protocol::{
-    AdminRequest, PeerMessage, QUOTA_SHARD, QuotaId, ShardId, TransactionMessage,
-};
+use flushline_protocol::{AdminRequest, ClientMessage, PeerMessage, ShardId, TransactionMessage};
 
 use super::agents::{MAX_DELIVERY_DELAY, NO_ADDRESS};
 use super::{Cluster, Event};
@@ -25,38 +23,61 @@ pub struct RunningGrowth {
     step: GrowthStep,
 }
 
-/// The progress of the step that tells added shards about the quotas.
-#[derive(Default)]
-pub struct QuotaCopy {
-    quotas: Vec<QuotaId>,
+/// The progress of a step that copies a list, such as that of the quotas, from one shard to the added ones.
+pub struct ListCopy<I> {
+    source: ShardId,
+    build_request: fn(Vec<I>) -> AdminRequest,
+    /// A run without items skips the step, and with it the events that would change the meaning of its seed.
+    is_needed: bool,
+    items: Vec<I>,
     answered_shards: BTreeSet<ShardId>,
 }
 
-impl QuotaCopy {
-    pub fn record_reply(&mut self, shard: ShardId, quotas: &[QuotaId]) {
-        if self.answered_shards.insert(shard) && shard == QUOTA_SHARD {
-            self.quotas = quotas.to_vec();
+impl<I: Clone> ListCopy<I> {
+    pub fn new(source: ShardId, build_request: fn(Vec<I>) -> AdminRequest) -> Self {
+        let (items, answered_shards) = Default::default();
+        Self { source, build_request, is_needed: false, items, answered_shards }
+    }
+
+    pub fn record_reply(&mut self, shard: ShardId, items: Vec<I>) {
+        if self.answered_shards.insert(shard) && shard == self.source {
+            self.items = items;
         }
+    }
+
+    fn restart_copy(&mut self) {
+        (self.items, self.answered_shards) = Default::default();
+    }
+
+    /// Returns the next shard that has not answered, and its request.
+    fn find_next_request(&self, added_shards: Range<u16>) -> Option<(ShardId, AdminRequest)> {
+        let mut shards = [self.source].into_iter().chain(added_shards.map(ShardId));
+        let shard = shards.find(|shard| self.is_needed && !self.answered_shards.contains(shard))?;
+        Some((shard, (self.build_request)(self.items.clone())))
     }
 }
 
 impl<T> Cluster<T> {
-    /// A run without quotas skips their step, and with it the events that would change the meaning of its seed.
     pub(super) fn detect_quotas(&mut self, message: &PeerMessage) {
-        if matches!(message, PeerMessage::Transaction(it) if matches!(**it, TransactionMessage::Quota(_)))
-        {
-            self.quota_copy.get_or_insert_default();
-        }
+        self.quota_copy.is_needed |= matches!(
+            message,
+            PeerMessage::Transaction(it) if matches!(**it, TransactionMessage::Quota(_))
+        );
     }
 
-    /// Returns whether all `added_shards` know the quotas. Otherwise it asks the next leader that has not answered.
-    fn copy_quotas(&mut self, added_shards: Range<u16>) -> bool {
-        let Some(copy) = &self.quota_copy else { return true };
-        let mut shards = [QUOTA_SHARD].into_iter().chain(added_shards.map(ShardId));
-        let Some(shard) = shards.find(|shard| !copy.answered_shards.contains(shard)) else {
-            return true;
-        };
-        let request = AdminRequest::AddQuotas(copy.quotas.clone());
+    pub(super) fn detect_consumers(&mut self, message: &ClientMessage) {
+        self.consumer_copy.is_needed |= matches!(
+            message,
+            ClientMessage::Request(it) if it.call.operation.kind().is_changelog()
+        );
+    }
+
+    /// Returns whether all `added_shards` know the consumers and the quotas. Otherwise it asks the next
+    /// leader that has not answered.
+    fn copy_lists(&mut self, added_shards: Range<u16>) -> bool {
+        let next = self.consumer_copy.find_next_request(added_shards.clone());
+        let next = next.or_else(|| self.quota_copy.find_next_request(added_shards));
+        let Some((shard, request)) = next else { return true };
         let is_serving =
             |id: &_| self.get_status(*id, false).is_some_and(|status| status.is_serving);
         for leader in Vec::from_iter(self.map.list_members(shard).filter(is_serving)) {
@@ -92,7 +113,8 @@ impl<T> Cluster<T> {
                 let shards =
                     self.config.shards..hosts.keys().last().expect("a shard is added").shard.0 + 1;
                 self.config.shards = shards.end;
-                self.quota_copy = self.quota_copy.take().map(|_| QuotaCopy::default());
+                self.consumer_copy.restart_copy();
+                self.quota_copy.restart_copy();
                 shards.for_each(|shard| self.prepare_shard(ShardId(shard)));
                 growth.addresses.extend(hosts.keys().map(|&replica| (replica, NO_ADDRESS)));
             }
@@ -107,7 +129,7 @@ impl<T> Cluster<T> {
                     members
                         .flat_map(|id| self.get_status(id, false))
                         .any(|status| status.is_serving)
-                }) && self.copy_quotas(shards.clone());
+                }) && self.copy_lists(shards.clone());
             }
             GrowthStep::Open { state } => {
                 self.distribute_state(state);

@@ -36,8 +36,8 @@ use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaIndex, ReplicaStatus,
-    ServerMessage, ShardId, Timestamp,
+    AdminReply, AdminRequest, CURSOR_SHARD, ClusterMap, ConnectionId, Name, QUOTA_SHARD, QuotaId,
+    ReplicaId, ReplicaIndex, ReplicaStatus, ServerMessage, ShardId, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
@@ -97,8 +97,8 @@ pub struct Cluster<T> {
     /// Each admin request has its own connection. Their ids count down from the maximum.
     admin_request_count: u64,
     admin_reply: Option<(ConnectionId, AdminReply)>,
-    /// `None` until a shard has received a message about a quota.
-    quota_copy: Option<growth::QuotaCopy>,
+    consumer_copy: growth::ListCopy<Name>,
+    quota_copy: growth::ListCopy<QuotaId>,
     pub(crate) backups: backup::Backups,
     pub(crate) recorder: Recorder,
     events: VecDeque<ClusterEvent<T>>,
@@ -136,7 +136,8 @@ impl<T> Cluster<T> {
             pending_power_losses: Vec::new(),
             admin_request_count: 0,
             admin_reply: None,
-            quota_copy: None,
+            consumer_copy: growth::ListCopy::new(CURSOR_SHARD, AdminRequest::AddConsumers),
+            quota_copy: growth::ListCopy::new(QUOTA_SHARD, AdminRequest::AddQuotas),
             backups: backup::Backups::new(campaign, dataset.clone()),
             recorder: Recorder::new(campaign, dataset.clone(), output_directory),
             dataset,
@@ -270,6 +271,7 @@ impl<T> Cluster<T> {
     fn handle_arrival(&mut self, packet: Packet) {
         match packet {
             Packet::ToServer { connection: id, message } => {
+                self.detect_consumers(&message);
                 let connection = self.network.get_connection(id);
                 let machine = self.get_machine(connection.route.replica);
                 if machine.is_running(connection.process_number) {

@@ -78,7 +78,8 @@ impl RequestExecutor<'_> {
             if let Ok((key, Some(consumer))) = plan_registration(self.context, name, false)? {
                 let mut draft = self.state.draft_entry(self.context, &[])?;
                 draft.put(&key, &consumer);
-                self.state.append_entry(self.context, &EntryLabel::Internal, draft);
+                let label = EntryLabel::ConsumerAdded(name.clone());
+                self.state.append_entry(self.context, &label, draft);
                 self.state.changelog.invalidate_consumers();
             }
         }

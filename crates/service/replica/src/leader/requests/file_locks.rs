@@ -9,7 +9,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     Errno, FileLock, HeldFileLock, InodeId, LockRange, MAX_LOCK_WAIT, MAX_LOCKS_PER_BUCKET,
-    Operation, Outcome, Refusal, RequestId, ServerEvent, Success, codec,
+    Operation, Outcome, Refusal, RequestId, Success, codec,
 };
 use flushline_store::Store;
 
@@ -44,7 +44,7 @@ impl RequestExecutor<'_> {
         let mut draft = self.state.draft_entry(self.context, &[])?;
         if result.is_ok() && self.context.lacks_space(operation) {
             result = Err(Errno::ENOSPC);
-            self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
+            draft.mark_out_of_space(self.context);
         }
         if let Ok(locks) = &result {
             draft.write_file_locks(inode, id.client, locks);

@@ -11,7 +11,7 @@ use flushline_faults::{CrashPoint, Mutant};
 use flushline_namespace::Execution;
 use flushline_protocol::{
     ClientId, EntryLabel, Errno, Lock, Operation, Outcome, Refusal, ReplyMode, Request, RequestId,
-    Sequence, ServerEvent, Success,
+    Sequence, Success,
 };
 
 use self::reads::{run_read, send_read_reply, wait_for_range};
@@ -358,9 +358,9 @@ impl RequestExecutor<'_> {
             .filter(|_| !matches!(attempt.request.mode, ReplyMode::Replay { .. }));
         let mut draft = self.state.draft_entry_for(self.context, &effects, priority, source)?;
         if is_out_of_space {
-            self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
+            draft.mark_out_of_space(self.context);
         } else if matches!(outcome, Outcome::Failed(Errno::EDQUOT)) {
-            self.context.record_event(ServerEvent::OverQuota { position: draft.position });
+            draft.mark_over_quota(self.context);
         }
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
         let mut buffer = std::mem::take(&mut self.state.outcome_buffer);

@@ -2,11 +2,14 @@
 
 use flushline_namespace::effects::encode_effect;
 use flushline_namespace::key::Key;
-use flushline_protocol::{ClientId, Effect, EntryChange, InodeId, LogPosition, Lsn, codec};
+use flushline_protocol::{
+    ClientId, Effect, EntryChange, Errno, InodeId, LogPosition, Lsn, ServerEvent, codec,
+};
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
 use super::deleted_inodes::DeletedRecord;
+use crate::context::ReplicaContext;
 use crate::leader::executed_records::read_value;
 use crate::leader::unsaved_entries::ObjectHash;
 use crate::leader::wait::{Stop, TaskResult};
@@ -19,6 +22,8 @@ pub struct DraftEntry {
     pub first_lsn: Lsn,
     /// The client that gets a provisional reply for the entry.
     pub replaying_client: Option<ClientId>,
+    /// See [`flushline_protocol::EntryLabel::decode_with_error`].
+    pub(super) resource_error: Option<Errno>,
     pub(super) batch: WriteBatchBuilder,
     pub(super) label: Vec<u8>,
     pub(super) created_directories: Vec<InodeId>,
@@ -30,6 +35,18 @@ pub struct DraftEntry {
 }
 
 impl DraftEntry {
+    /// Records in the history and in the label that the entry fails its mutation with `ENOSPC`.
+    pub fn mark_out_of_space(&mut self, context: &mut ReplicaContext) {
+        context.record_event(ServerEvent::OutOfSpace { position: self.position });
+        self.resource_error = Some(Errno::ENOSPC);
+    }
+
+    /// Like [`Self::mark_out_of_space`], for `EDQUOT`.
+    pub fn mark_over_quota(&mut self, context: &mut ReplicaContext) {
+        context.record_event(ServerEvent::OverQuota { position: self.position });
+        self.resource_error = Some(Errno::EDQUOT);
+    }
+
     /// Returns the encoded size of `value`.
     pub fn put(&mut self, key: &Key, value: &impl Serialize) -> usize {
         self.put_with(key, |buffer| codec::encode_into(value, buffer))

@@ -111,6 +111,9 @@ impl ExecutedState {
     ) -> ExecutedPosition {
         draft.label.clear();
         codec::encode_into(label, &mut draft.label);
+        if let error @ Some(_) = draft.resource_error.take() {
+            codec::encode_into(&error, &mut draft.label);
+        }
         // Otherwise the LSNs wait for the next entry. That takes the decision of thousands of participants.
         let entry_bytes = draft.label.len() + draft.batch.as_bytes().len();
         if entry_bytes + usize::from(context.config.shard_count) * BYTES_PER_SHARD

@@ -338,9 +338,9 @@ impl Participant<'_> {
         let mut draft =
             self.state.draft_entry_for(self.context, &effects, ProposalPriority::High, source)?;
         if is_out_of_space {
-            self.context.record_event(ServerEvent::OutOfSpace { position: draft.position });
+            draft.mark_out_of_space(self.context);
         } else if matches!(outcome, Some(Outcome::Failed(Errno::EDQUOT))) {
-            self.context.record_event(ServerEvent::OverQuota { position: draft.position });
+            draft.mark_over_quota(self.context);
         }
         effects.retain(|effect| effect.shard() != shard);
         let decision = Decision {
