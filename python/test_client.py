@@ -1,12 +1,39 @@
 """Tests the package, and with it every function of the C library. tests/bindings.rs runs it."""
 
+import contextlib
 import errno
+import itertools
 import os
 import stat
+import sys
 import unittest
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import flushline
+
+
+@contextlib.contextmanager
+def interrupt_at(opcode_count: int) -> Iterator[None]:
+    """Raises `KeyboardInterrupt`, as a signal would, after that many opcodes of the package."""
+    counter = itertools.count()
+
+    def trace_frame(frame: Any, event: str, _: object) -> Any:
+        if frame.f_globals["__name__"].partition(".")[0] != "flushline":
+            return None
+        frame.f_trace_opcodes = True
+        if event == "opcode" and next(counter) == opcode_count:
+            raise KeyboardInterrupt
+        return trace_frame
+
+    # Python 3.12 reports opcodes only if a frame has asked for them before this call.
+    sys._getframe().f_trace_opcodes = True
+    sys.settrace(trace_frame)
+    try:
+        yield
+    finally:
+        sys.settrace(None)
 
 
 class ClientTest(unittest.TestCase):
@@ -70,6 +97,53 @@ class ClientTest(unittest.TestCase):
         with client.open_changelog("server") as reader:
             self.assertEqual([change for change in reader if change.id == file.id], [])
         client.unregister_consumer("server")
+
+    def test_calls_by_path(self) -> None:
+        client, path = self.client, f"{self.root}/file"
+        file = client.create(path, xattrs={"user.old": b"", "system.layout": b""})
+        client.setxattr(path, "user.new", b"1")
+        client.removexattr(path, "user.old")
+        self.assertEqual(client.listxattr(path), ["system.layout", "user.new"])
+        self.assertEqual(client.getxattr(path, "user.new"), b"1")
+        self.assertEqual(client.report_size(path, 9, 1), (True, 0))
+        self.assertEqual(client.lookup(self.root, "file").size, 9)
+        with client.open(path) as inode:
+            self.assertEqual(inode, file.id)
+        self.assertRaises(FileExistsError, client.rename_entry, self.directory.id, "file", "file")
+        self.assertEqual(client.rename_entry(self.directory.id, "file", "moved"), file.id)
+        client.unlink_entry(self.directory.id, "moved")
+        self.assertEqual(list(client.scandir(self.directory.id)), [])
+
+    def test_interrupted_reader_acknowledges_exactly_its_changes(self) -> None:
+        """LOSS-82."""
+        client, names = self.client, [str(index) for index in range(1200)]
+        client.register_consumer("interrupted")
+        with flushline.Client(is_async=True) as writer:
+            for name in names:
+                writer.create(f"{self.root}/{name}", xattrs={"user.a": b"x" * int(name)})
+        changes: list[flushline.Change] = []
+        with client.open_changelog("interrupted") as reader:
+            for opcode_count in range(600):
+                with contextlib.suppress(KeyboardInterrupt), interrupt_at(opcode_count):
+                    changes.extend(reader)
+            self.assertTrue(0 < len(changes) < len(names))
+            reader.acknowledge()
+        self.assertRaises(ValueError, reader.acknowledge)
+        with client.open_changelog("interrupted") as reader, ThreadPoolExecutor(4) as executor:
+            changes.extend(itertools.chain(*executor.map(list, [reader] * 4)))
+        created = [(it.name, it.xattrs) for it in changes if it.operation == "create"]
+        self.assertCountEqual(created, [(name, {"user.a": b"x" * int(name)}) for name in names])
+        client.unregister_consumer("interrupted")
+
+    def test_interrupted_close_can_be_repeated(self) -> None:
+        """HANG-111 and LOSS-97. A close that has had its effect refuses further calls."""
+        for opcode_count in range(0, 300, 3):
+            client = flushline.Client(is_async=True)
+            with contextlib.suppress(KeyboardInterrupt), interrupt_at(opcode_count):
+                client.stat(flushline.ROOT)
+                client.close()
+            client.close()
+            self.assertRaises(ValueError, client.fsync)
 
     def test_invalid_input_is_refused(self) -> None:
         client, root = self.client, self.root

@@ -7,6 +7,8 @@ mod core_sets;
 mod known_issues;
 #[path = "reproducers/library_clients.rs"]
 mod library_clients;
+#[path = "reproducers/library_session.rs"]
+mod library_session;
 #[path = "reproducers/script.rs"]
 mod script;
 #[path = "reproducers/verdict.rs"]

@@ -5,20 +5,44 @@ import argparse
 import contextlib
 import stat
 import time
+import uuid
 
 import flushline
 
+#: The id of a parent, a name in it, and the id of the directory that the name referred to.
+Link = tuple[int, str, int]
 
-def purge_directory(client: flushline.Client, path: str, min_mtime_ns: float) -> None:
-    for entry in client.scandir(path):
-        child = f"{path.rstrip('/')}/{entry.name}"
+
+def remove_file(client: flushline.Client, directory: int, name: str, expected_id: int) -> bool:
+    """Removes `name` only if it refers to `expected_id`, although another client may replace it."""
+    temporary_name = f".purge-{uuid.uuid4().hex}"
+    if client.rename_entry(directory, name, temporary_name) == expected_id:
+        client.unlink_entry(directory, temporary_name)
+        return True
+    try:
+        client.rename_entry(directory, temporary_name, name)
+    except FileExistsError as error:
+        error.add_note(f"an earlier {name!r} is now {temporary_name!r} in directory {directory}")
+        raise
+    return False
+
+
+def purge_directory(
+    client: flushline.Client, path: str, directory: int, links: list[Link], min_mtime_ns: float
+) -> None:
+    """Works by id, because `path` may lead elsewhere by now. `links` led to `directory`."""
+    for entry in client.scandir(directory):
+        child_path = f"{path.rstrip('/')}/{entry.name}"
         # Another client may remove the entry at any time.
         with contextlib.suppress(FileNotFoundError):
             if stat.S_ISDIR(entry.kind):
-                purge_directory(client, child, min_mtime_ns)
-            elif stat.S_ISREG(entry.kind) and client.stat(entry.id).mtime_ns < min_mtime_ns:
-                client.unlink(child)
-                print(child)
+                child_links = [*links, (directory, entry.name, entry.id)]
+                purge_directory(client, child_path, entry.id, child_links, min_mtime_ns)
+            elif all(client.lookup(parent, name).id == child for parent, name, child in links):
+                file = client.lookup(directory, entry.name)
+                is_old = stat.S_ISREG(file.mode) and file.mtime_ns < min_mtime_ns
+                if is_old and remove_file(client, directory, entry.name, file.id):
+                    print(child_path)
 
 
 def main() -> None:
@@ -28,7 +52,8 @@ def main() -> None:
     arguments = parser.parse_args()
     # Closing the client confirms that all unlinks are saved.
     with flushline.Client(is_async=True) as client:
-        purge_directory(client, arguments.directory, (time.time() - arguments.days * 86400) * 1e9)
+        path, min_mtime_ns = arguments.directory, (time.time() - arguments.days * 86400) * 1e9
+        purge_directory(client, path, client.stat(path).id, [], min_mtime_ns)
 
 
 if __name__ == "__main__":

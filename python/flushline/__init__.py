@@ -1,16 +1,19 @@
 """The Flushline client. docs/manual/bindings.md introduces it, and docs/spec/semantics.md specifies each operation.
 
-A failure raises `OSError`. After `ETIMEDOUT` or `ESHUTDOWN`, the outcome of a mutation is unknown.
+A failure raises `OSError`. After `ETIMEDOUT` or `ESHUTDOWN`, the outcome of a mutation is unknown,
+and `Client.fsync` tells it.
 Threads may share a client, and their calls run in parallel. A child process must connect again.
 """
 
 import contextlib
 import ctypes
+import errno
+import functools
 import os
-import threading
 import time
 from collections.abc import Iterator, Mapping
 from ctypes import c_uint32, c_uint64, c_void_p
+from operator import attrgetter
 from typing import Any, NamedTuple, Self
 
 from . import _library
@@ -22,6 +25,8 @@ ROOT = 1
 Path = str | bytes | os.PathLike[str]
 #: An inode id, or a path whose final symlink is followed.
 Inode = int | Path
+
+_INITIAL_CHANGE_BYTES = 1024
 
 
 class Attributes(NamedTuple):
@@ -75,81 +80,93 @@ def _convert_attributes(attributes: _library.Attributes) -> Attributes:
 
 
 def _build_xattr(name: str, value: bytes) -> _library.Xattr:
-    buffer = (ctypes.c_char * len(value)).from_buffer_copy(value)
-    return _library.Xattr(_encode_text(name), buffer, len(value))
+    data = memoryview(value).tobytes()
+    buffer = (ctypes.c_char * len(data)).from_buffer_copy(data)
+    return _library.Xattr(_encode_text(name), buffer, len(data))
+
+
+def _convert_change(change: _library.Change) -> Change:
+    xattrs = {
+        os.fsdecode(xattr.name): xattr.value[: xattr.value_size]
+        for xattr in change.xattrs[: change.xattr_count]
+    }
+    return Change(
+        operation=change.operation.decode(),
+        id=change.id,
+        parent=change.parent or None,
+        name=_decode_text(change.name),
+        new_parent=change.new_parent or None,
+        new_name=_decode_text(change.new_name),
+        replaced=change.replaced or None,
+        inode=_convert_attributes(change.inode) if change.inode.id else None,
+        xattrs=xattrs if change.xattrs else None,
+    )
 
 
 class _Handle:
-    """An object of the C library. It is freed once it is closed and no call uses it."""
+    """Owns the object that a C function stores in `pointer`, and frees it once no call can use it.
 
-    def __init__(self, pointer: c_void_p, close_function: str) -> None:
-        self._pointer, self._close_function = pointer, close_function
-        self._condition = threading.Condition()
-        self._call_count, self._is_closed = 0, False
+    A signal handler can run or raise between any two statements, and a fork can copy a held lock. So
+    this module has no lock and no counter, and each change of state is one C call.
+    """
+
+    def __init__(self, free_function: str) -> None:
+        self._free_function = free_function
+        self._as_parameter_ = self.pointer = c_void_p()
 
     def call(self, name: str, *arguments: object, subject: object = None) -> int:
-        with self._condition:
-            if self._is_closed:
-                raise ValueError(f"{name} on a closed object")
-            self._call_count += 1
         try:
-            return call_function(name, self._pointer, *arguments, subject=subject)
-        finally:
-            with self._condition:
-                self._call_count -= 1
-                self._condition.notify_all()
-
-    def open_child(self, name: str, close_function: str, *arguments: object) -> "_Handle":
-        pointer = c_void_p()
-        self.call(name, *arguments, pointer, subject=arguments[0])
-        return _Handle(pointer, close_function)
-
-    def close(self) -> None:
-        with self._condition:
-            was_closed, self._is_closed = self._is_closed, True
-            self._condition.wait_for(lambda: self._call_count == 0)
-        if not was_closed:
-            call_function(self._close_function, self._pointer)
+            return call_function(name, self, *arguments, subject=subject)
+        except OSError as error:
+            if error.errno == errno.EBADF:
+                raise ValueError(f"{name} on a closed object") from None
+            raise
 
     def __del__(self) -> None:
-        with contextlib.suppress(OSError):
-            self.close()
+        if getattr(self, "pointer", None):
+            with contextlib.suppress(OSError):
+                call_function(self._free_function, self.pointer)
+
+
+class _PeekedChange:
+    """ctypes passes it as its `number`."""
+
+    def __init__(self, change: Change, number: int) -> None:
+        self.change, self._as_parameter_ = change, number
 
 
 class ChangelogReader:
     """Iterating yields the changes that are saved by then. Iterate again for later ones."""
 
     def __init__(self, handle: _Handle) -> None:
-        self._handle, self._lock = handle, threading.Lock()
+        self._handle: _Handle | None = handle
 
     def __iter__(self) -> Iterator[Change]:
-        return iter(self._read_change, None)
+        # Only built-in callables follow the move of the cursor, so no signal handler runs before the yield.
+        take_change = functools.partial(_library.get_function("take_change"), self._get_handle())
+        return map(attrgetter("change"), filter(take_change, iter(self._peek_change, None)))
 
-    def _read_change(self) -> Change | None:
-        change = _library.Change()
-        with self._lock:
-            if not self._handle.call("read_change", change):
-                return None
-            xattrs = {
-                os.fsdecode(xattr.name): xattr.value[: xattr.value_size]
-                for xattr in change.xattrs[: change.xattr_count]
-            }
-            return Change(
-                operation=change.operation.decode(),
-                id=change.id,
-                parent=change.parent or None,
-                name=_decode_text(change.name),
-                new_parent=change.new_parent or None,
-                new_name=_decode_text(change.new_name),
-                replaced=change.replaced or None,
-                inode=_convert_attributes(change.inode) if change.inode.id else None,
-                xattrs=xattrs if change.xattrs else None,
-            )
+    def _get_handle(self) -> _Handle:
+        if (handle := self._handle) is None:
+            raise ValueError("the changelog reader is closed")
+        return handle
+
+    def _peek_change(self) -> _PeekedChange | None:
+        change, number, capacity = _library.Change(), c_uint64(), _INITIAL_CHANGE_BYTES
+        while True:
+            buffer = ctypes.create_string_buffer(capacity)
+            try:
+                if not self._get_handle().call("peek_change", change, buffer, capacity, number):
+                    return None
+                return _PeekedChange(_convert_change(change), number.value)
+            except OSError as error:
+                if error.errno != errno.ERANGE:
+                    raise
+            capacity *= 8
 
     def acknowledge(self) -> None:
         """Makes later readers start after the last change that this one has yielded."""
-        with self._lock:
-            self._handle.call("acknowledge_changes")
+        self._get_handle().call("acknowledge_changes")
 
 
 class Client:
@@ -171,11 +188,12 @@ class Client:
         if timeout_s < 0.001:
             raise ValueError(f"timeout_s {timeout_s}: expected at least 0.001")
         timeout_ms = check_range(round(timeout_s * 1000), c_uint32)
-        options = _library.Options(timeout_ms, umask, is_async, not uses_leases)
+        options = _library.Options(
+            timeout_ms, check_range(umask, c_uint32), is_async, not uses_leases
+        )
         directory = None if cluster_directory is None else _encode_text(cluster_directory)
-        pointer = c_void_p()
-        call_function("connect", directory, options, pointer)
-        self._handle = _Handle(pointer, "disconnect")
+        self._handle = _Handle("disconnect")
+        call_function("connect", directory, options, self._handle.pointer)
 
     def __enter__(self) -> Self:
         return self
@@ -184,21 +202,20 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Ends the session after an `fsync`."""
-        self._handle.close()
+        """Ends the session after an `fsync`. Each call waits for that, and raises its error."""
+        self._handle.call("shutdown")
 
     def fsync(self) -> None:
         """Returns once all earlier mutations are saved, or raises `EIO` and names the others."""
         self._handle.call("fsync")
 
-    def _call_on_path(self, name: str, path: Path, *arguments: object) -> None:
-        self._handle.call(name, _encode_text(path), *arguments, subject=path)
+    def _call_on_path(self, name: str, path: Path, *arguments: object) -> int:
+        return self._handle.call(name, _encode_text(path), *arguments, subject=path)
 
     def _call_on_inode(self, name: str, inode: Inode, *arguments: object) -> int:
-        return self._handle.call(name, self._resolve_id(inode), *arguments, subject=inode)
-
-    def _resolve_id(self, inode: Inode) -> int:
-        return inode if isinstance(inode, int) else self.stat(inode).id
+        if isinstance(inode, int):
+            return self._handle.call(name, inode, *arguments, subject=inode)
+        return self._call_on_path(f"{name}_path", inode, *arguments)
 
     def _read_bytes(self, name: str, inode: Inode, *arguments: object) -> bytes:
         buffer = ctypes.create_string_buffer(_library.MAX_RESULT_SIZE)
@@ -220,11 +237,10 @@ class Client:
 
     def scandir(self, directory: Inode) -> Iterator[Entry]:
         """Yields the entries in byte order. A name that exists throughout appears exactly once."""
-        inode, entry = self._resolve_id(directory), _library.Entry()
-        listing = self._handle.open_child("open_listing", "close_listing", inode)
-        with contextlib.closing(listing):
-            while listing.call("read_entry", entry, subject=directory):
-                yield Entry(os.fsdecode(entry.name), entry.id, entry.kind)
+        listing, entry = _Handle("close_listing"), _library.Entry()
+        self._call_on_inode("open_listing", directory, listing.pointer)
+        while listing.call("read_entry", entry, subject=directory):
+            yield Entry(os.fsdecode(entry.name), entry.id, entry.kind)
 
     def create(
         self, path: Path, mode: int = 0o666, xattrs: Mapping[str, bytes] | None = None
@@ -255,9 +271,17 @@ class Client:
     def rmdir(self, path: Path) -> None:
         self._call_on_path("rmdir", path)
 
+    def rename_entry(self, directory: int, name: str, new_name: str) -> int:
+        """Renames within `directory`, and returns the id of the moved inode. `new_name` must not exist."""
+        names, moved = (_encode_text(name), _encode_text(new_name)), c_uint64()
+        self._handle.call("rename_entry", directory, *names, moved, subject=name)
+        return moved.value
+
+    def unlink_entry(self, directory: int, name: str) -> None:
+        self._handle.call("unlink_entry", directory, _encode_text(name), subject=name)
+
     def readlink(self, symlink: Inode) -> str:
-        inode = self.stat(symlink, follow_symlinks=False).id
-        return os.fsdecode(self._read_bytes("readlink", inode))
+        return os.fsdecode(self._read_bytes("readlink", symlink))
 
     def setattr(self, inode: Inode, **changes: int) -> None:
         """Sets any of `mode`, `uid`, `gid`, `size`, `atime_ns` and `mtime_ns`."""
@@ -285,9 +309,13 @@ class Client:
     @contextlib.contextmanager
     def open(self, inode: Inode, access: int = os.R_OK) -> Iterator[int]:
         """Keeps `inode` from being freed during a `with` statement, and yields its id."""
-        inode_id = self._resolve_id(inode)
-        with contextlib.closing(self._handle.open_child("open", "close", inode_id, access)):
-            yield inode_id
+        file, inode_id = _Handle("close"), c_uint64()
+        self._call_on_inode("open", inode, access, file.pointer)
+        try:
+            file.call("get_file_id", inode_id)
+            yield inode_id.value
+        finally:
+            file.call("release")
 
     def report_size(
         self,
@@ -312,7 +340,10 @@ class Client:
     @contextlib.contextmanager
     def open_changelog(self, consumer: str) -> Iterator[ChangelogReader]:
         """Yields a reader that starts after the last acknowledged change of `consumer`."""
-        name = _encode_text(consumer)
-        handle = self._handle.open_child("open_changelog", "close_changelog", name)
-        with contextlib.closing(handle):
-            yield ChangelogReader(handle)
+        handle = _Handle("close_changelog")
+        self._call_on_path("open_changelog", consumer, handle.pointer)
+        reader = ChangelogReader(handle)
+        try:
+            yield reader
+        finally:
+            reader._handle = None

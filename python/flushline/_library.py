@@ -76,6 +76,7 @@ class Change(Structure):
 _PARAMETERS: dict[str, list[Any]] = {
     "connect": [POINTER(Options), POINTER(c_void_p)],
     "fsync": [],
+    "shutdown": [],
     "disconnect": [],
     "stat": [c_char_p, c_bool, POINTER(Attributes)],
     "lookup": [c_uint64, c_char_p, POINTER(Attributes)],
@@ -86,6 +87,8 @@ _PARAMETERS: dict[str, list[Any]] = {
     "rename": [c_char_p, c_char_p, c_bool],
     "unlink": [c_char_p],
     "rmdir": [c_char_p],
+    "rename_entry": [c_uint64, c_char_p, c_char_p, POINTER(c_uint64)],
+    "unlink_entry": [c_uint64, c_char_p],
     "getattr": [c_uint64, POINTER(Attributes)],
     "setattr": [c_uint64, c_uint32, POINTER(Attributes)],
     "readlink": [c_uint64, c_void_p, c_size_t],
@@ -97,15 +100,31 @@ _PARAMETERS: dict[str, list[Any]] = {
     "read_entry": [POINTER(Entry)],
     "close_listing": [],
     "open": [c_uint64, c_uint8, POINTER(c_void_p)],
+    "get_file_id": [POINTER(c_uint64)],
+    "release": [],
     "close": [],
     "report_size": [c_uint64, c_uint64, c_uint32, c_int64, POINTER(c_uint64)],
     "register_consumer": [c_char_p],
     "unregister_consumer": [c_char_p],
     "open_changelog": [c_char_p, POINTER(c_void_p)],
-    "read_change": [POINTER(Change)],
+    "peek_change": [POINTER(Change), c_void_p, c_size_t, POINTER(c_uint64)],
+    "take_change": [c_uint64],
     "acknowledge_changes": [],
     "close_changelog": [],
 }
+_INODE_FUNCTIONS = (
+    "lookup",
+    "setattr",
+    "readlink",
+    "getxattr",
+    "listxattr",
+    "setxattr",
+    "removexattr",
+    "open_listing",
+    "open",
+    "report_size",
+)
+_PARAMETERS |= {f"{name}_path": [c_char_p, *_PARAMETERS[name][1:]] for name in _INODE_FUNCTIONS}
 
 
 @functools.cache
@@ -119,7 +138,12 @@ def _load_library() -> ctypes.CDLL:
         function = getattr(library, f"flushline_{name}")
         function.argtypes = [c_void_p, *parameters]
         function.restype = None if name.startswith("close_") else c_int
+    library.flushline_take_change.restype = c_bool
     return library
+
+
+def get_function(name: str) -> Any:
+    return getattr(_load_library(), f"flushline_{name}")
 
 
 def check_range(value: int, integer_type: Any) -> int:
@@ -131,12 +155,11 @@ def check_range(value: int, integer_type: Any) -> int:
 
 def call_function(name: str, *arguments: object, subject: object = None) -> int:
     """Raises `OSError`, with `subject` as its filename, for a negative result."""
-    library = _load_library()
     for argument, parameter in zip(arguments[1:], _PARAMETERS[name], strict=True):
         if isinstance(argument, int):
             check_range(argument, parameter)
-    result: int = getattr(library, f"flushline_{name}")(*arguments) or 0
+    result: int = get_function(name)(*arguments) or 0
     if result < 0:
-        message = library.flushline_get_error_message().decode(errors="backslashreplace")
+        message = get_function("get_error_message")().decode(errors="backslashreplace")
         raise OSError(-result, message, subject)
     return result

@@ -8,6 +8,8 @@ use flushline_protocol::{
     Attributes, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, Name, Operation,
 };
 
+use crate::library_session::serve_requests;
+
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_client(arguments: &[String]) {
     let [name, cluster_directory, arguments @ ..] = arguments else {
@@ -19,6 +21,7 @@ pub async fn run_client(arguments: &[String]) {
         "drop_sessions" => drop_sessions(&client, arguments[0] == "keep").await,
         "create_on_request" => create_on_request(&client).await,
         "import_large_files" => import_large_files(&client, arguments[0].parse().unwrap()).await,
+        "serve_requests" => serve_requests(cluster_directory, arguments).await,
         _ => panic!("unknown function {name}"),
     }
 }

@@ -98,11 +98,11 @@ async fn execute_lines(
             None => return Ok(()),
         };
         let caller = caller.unwrap_or_else(|| client.caller().clone());
-        let client = client
-            .with_caller(caller)
-            .with_durability(durability)
-            .with_call_scope()
-            .with_umask(umask);
+        let client = client.with_caller(caller).with_durability(durability).with_umask(umask);
+        let client = match request.is_mutation() {
+            true => client.with_mutation_scope(),
+            false => client.with_call_scope(),
+        };
         match footprint {
             Some(footprint) => window.push_request(footprint, async move {
                 execute_path_request(&client, request).await.into()

@@ -148,6 +148,20 @@ pub enum Request {
     },
 }
 
+impl Request {
+    pub fn is_mutation(&self) -> bool {
+        use Request::*;
+        match self {
+            Stat { .. } | Readdir { .. } | Readlink { .. } | Statfs {} | Fstat { .. } => false,
+            Getxattr { .. } | Listxattr { .. } | Fsync {} | TestLock(_) => false,
+            Watch { .. } | Events { .. } => false,
+            Create { .. } | Mkdir { .. } | Mknod { .. } | Symlink { .. } | Link { .. } => true,
+            Rename { .. } | Unlink { .. } | Rmdir { .. } | Setattr(_) | ReportSize { .. } => true,
+            Setxattr { .. } | Removexattr { .. } | Open { .. } | Lock(_) | Close { .. } => true,
+        }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SetattrRequest {

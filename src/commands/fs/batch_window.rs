@@ -21,13 +21,13 @@ impl Footprint {
     /// Returns `None` if `request` may depend on any other.
     pub fn from_request(request: &Request) -> Option<Self> {
         use Request::*;
-        let (paths, is_mutation) = match request {
+        let paths = match request {
             Stat { path, .. }
             | Readdir { path }
             | Readlink { path }
             | Getxattr { path, .. }
-            | Listxattr { path } => (vec![path], false),
-            Create { path, .. }
+            | Listxattr { path }
+            | Create { path, .. }
             | Mkdir { path, .. }
             | Mknod { path, .. }
             | Symlink { path, .. }
@@ -36,8 +36,8 @@ impl Footprint {
             | Setattr(SetattrRequest { path, .. })
             | ReportSize { path, .. }
             | Setxattr { path, .. }
-            | Removexattr { path, .. } => (vec![path], true),
-            Link { path, to } | Rename { path, to, .. } => (vec![path, to], true),
+            | Removexattr { path, .. } => vec![path],
+            Link { path, to } | Rename { path, to, .. } => vec![path, to],
             Statfs {}
             | Fsync {}
             | Open { .. }
@@ -49,7 +49,7 @@ impl Footprint {
             | Close { .. } => return None,
         };
         let paths = paths.into_iter().map(|path| normalize_path(path.as_ref()));
-        Some(Self { paths: paths.collect::<Option<_>>()?, is_mutation })
+        Some(Self { paths: paths.collect::<Option<_>>()?, is_mutation: request.is_mutation() })
     }
 
     fn conflicts_with(&self, other: &Self) -> bool {

@@ -511,7 +511,7 @@ impl Mutation {
 
     async fn apply_to_path(&self, client: &Client, path: &Path) -> anyhow::Result<()> {
         let is_tree_removal = matches!(self, Self::Rm { recursive: true, .. });
-        let client = if is_tree_removal { client.clone() } else { client.with_call_scope() };
+        let client = if is_tree_removal { client.clone() } else { client.with_mutation_scope() };
         let has_mode =
             matches!(self, Self::Mkdir { mode: Some(_), .. } | Self::Create { mode: Some(_), .. });
         let client = &client.with_umask(if has_mode { 0 } else { UMASK });

@@ -1,5 +1,4 @@
 # Bug: LOSS-80
-# Expected failure: returned after (6|7|8|9|1\d)\.\d s
 # Seconds: 10
 # Cores: 0.5
 """A Python call by path gets a new timeout for each step, so it can execute long after `timeout_s`.

@@ -1,5 +1,4 @@
 # Bug: LOSS-82
-# Expected failure: [1-9]\d* of \d+ changes were never yielded
 # Seconds: 5
 # Cores: 1
 """A Python consumer of the changelog loses a record if a signal's exception interrupts its reader.
@@ -20,7 +19,7 @@ from clients_support import Cluster
 from reproducer import IS_CONTROL, run_reproducer
 
 FILE_COUNT, SIGNAL_COUNT = 20000, 20
-signal_numbers, open_contexts = [], []
+signal_numbers = []
 
 
 def handle_signal(number, _):
@@ -47,15 +46,13 @@ def detect_bug():
         changes = []
         for _ in range(SIGNAL_COUNT):
             signal_numbers.clear()
-            # No reader is closed, because `close` can hang after such an exception.
-            open_contexts.append(client.open_changelog("index"))
-            reader = open_contexts[-1].__enter__()
-            changes.extend(itertools.islice(reader, 1))
-            with contextlib.suppress(KeyboardInterrupt):
-                signal.setitimer(signal.ITIMER_REAL, 0.002)
-                changes.extend(take_changes(reader) if IS_CONTROL else reader)
-                signal.setitimer(signal.ITIMER_REAL, 0)
-            reader.acknowledge()
+            with client.open_changelog("index") as reader:
+                changes.extend(itertools.islice(reader, 1))
+                with contextlib.suppress(KeyboardInterrupt):
+                    signal.setitimer(signal.ITIMER_REAL, 0.002)
+                    changes.extend(take_changes(reader) if IS_CONTROL else reader)
+                    signal.setitimer(signal.ITIMER_REAL, 0)
+                reader.acknowledge()
         with client.open_changelog("index") as reader:
             changes.extend(reader)
         assert all(change.operation != "gap" for change in changes)

@@ -1,5 +1,4 @@
 # Bug: HANG-111
-# Expected failure: [1-9]\d* of \d+ children hang
 # Seconds: 15
 # Cores: 1
 """A child of `fork` hangs when it closes the inherited Python client, if a thread of the parent was in a call.

@@ -1,5 +1,4 @@
 # Bug: HANG-111
-# Expected failure: [1-9]\d* of \d+ processes hang
 # Race: the exception must arrive between the increment and the decrement of the handle's call count, but outside the call
 # Seconds: 20
 # Cores: 1

@@ -1,5 +1,4 @@
 # Bug: LOSS-79
-# Expected failure: fsync succeeded, but these calls have no effect
 # Seconds: 15
 # Cores: 1
 """Mutations of the Python library raise `ETIMEDOUT`, the next fsync succeeds, and they were never executed.

@@ -1,5 +1,4 @@
 # Bug: LOSS-84
-# Expected failure: stored 4 of 32 bytes
 # Seconds: 3
 # Cores: 0.5
 """The Python library stores only a prefix of an extended attribute whose value is an array of wider elements.

@@ -10,14 +10,12 @@ import threading
 REPLY_TIMEOUT_S = 150
 
 
-class BatchProcess:
-    def __init__(self, binary, cluster_directory, options="", environment=None):
-        self.process = subprocess.Popen(
-            [binary, "fs", "batch", "--cluster", cluster_directory, *options.split()],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            env={**os.environ, **(environment or {})},
-        )
+class JsonProcess:
+    """A program that answers each line of JSON with one."""
+
+    def __init__(self, command, environment=None):
+        environment = {**os.environ, **(environment or {})}
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment)
         self.buffer = b""
 
     def send_request(self, op, **fields):
@@ -60,3 +58,8 @@ class BatchProcess:
     def kill_process(self):
         self.process.kill()
         self.process.wait()
+
+
+class BatchProcess(JsonProcess):
+    def __init__(self, binary, cluster_directory, options="", environment=None):
+        super().__init__([binary, "fs", "batch", "--cluster", cluster_directory, *options.split()], environment)

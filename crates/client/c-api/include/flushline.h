@@ -2,11 +2,13 @@
  * each operation.
  *
  * - A function that returns int gives a negative errno on failure. ETIMEDOUT and ESHUTDOWN leave the outcome of a
- *   mutation unknown. NULL for a required pointer gives EINVAL.
+ *   mutation unknown, and flushline_fsync tells it. NULL for a required pointer gives EINVAL.
  * - Each call blocks until it has its result, also across a failover. Any number of threads may share a client, but
- *   only one at a time may use a listing or a changelog reader.
+ *   only one at a time may use a listing, a file or flushline_read_change.
  * - A child of fork must connect again. Its calls on an inherited object fail with ECHILD.
  * - Paths start at the root of the namespace. Inode ids are never reused.
+ * - A function whose name ends in _path takes a path instead of an id. It resolves that within the call's timeout, and
+ *   follows a final symlink, except for flushline_readlink_path.
  */
 #ifndef FLUSHLINE_H
 #define FLUSHLINE_H
@@ -56,8 +58,11 @@ typedef struct flushline_options {
 int flushline_connect(const char *cluster_directory, const flushline_options *options, flushline_client **client);
 /* Returns once all earlier mutations are saved. After EIO, the error message names those that are not. */
 int flushline_fsync(const flushline_client *client);
-/* Frees `client`, after an fsync whose result it returns. Other clients' changes can wait 2 s for a process that
- * exits without this call. */
+/* Waits for the calls of other threads, and ends the session after an fsync. Each caller gets the result of that fsync.
+ * Other calls on `client` then fail with EBADF. */
+int flushline_shutdown(const flushline_client *client);
+/* Like flushline_shutdown, and frees `client`. Other clients' changes can wait 2 s for a process that exits without
+ * either call. */
 int flushline_disconnect(flushline_client *client);
 
 /* Names. Each `result` may be NULL. */
@@ -72,6 +77,8 @@ int flushline_stat(const flushline_client *client, const char *path, bool follow
                    flushline_attributes *result);
 int flushline_lookup(const flushline_client *client, uint64_t directory, const char *name,
                      flushline_attributes *result);
+int flushline_lookup_path(const flushline_client *client, const char *directory, const char *name,
+                          flushline_attributes *result);
 /* Creates a regular file that has `xattrs` from the start, such as its "system.layout". Fails with EEXIST. */
 int flushline_create(const flushline_client *client, const char *path, uint32_t mode, const flushline_xattr *xattrs,
                      size_t xattr_count, flushline_attributes *result);
@@ -83,6 +90,10 @@ int flushline_link(const flushline_client *client, const char *existing_path, co
 int flushline_rename(const flushline_client *client, const char *path, const char *new_path, bool no_replace);
 int flushline_unlink(const flushline_client *client, const char *path);
 int flushline_rmdir(const flushline_client *client, const char *path);
+/* Renames within `directory`, and stores the id of the moved inode. Fails with EEXIST. */
+int flushline_rename_entry(const flushline_client *client, uint64_t directory, const char *name, const char *new_name,
+                           uint64_t *moved);
+int flushline_unlink_entry(const flushline_client *client, uint64_t directory, const char *name);
 
 /* Inodes */
 
@@ -110,6 +121,15 @@ int flushline_listxattr(const flushline_client *client, uint64_t inode, void *bu
 int flushline_setxattr(const flushline_client *client, uint64_t inode, const flushline_xattr *xattr);
 int flushline_removexattr(const flushline_client *client, uint64_t inode, const char *name);
 
+int flushline_setattr_path(const flushline_client *client, const char *path, uint32_t fields,
+                           const flushline_attributes *values);
+int flushline_readlink_path(const flushline_client *client, const char *path, void *buffer, size_t capacity);
+int flushline_getxattr_path(const flushline_client *client, const char *path, const char *name, void *buffer,
+                            size_t capacity);
+int flushline_listxattr_path(const flushline_client *client, const char *path, void *buffer, size_t capacity);
+int flushline_setxattr_path(const flushline_client *client, const char *path, const flushline_xattr *xattr);
+int flushline_removexattr_path(const flushline_client *client, const char *path, const char *name);
+
 /* Listings, in byte order. A name that exists throughout appears exactly once. */
 
 typedef struct flushline_entry {
@@ -119,6 +139,7 @@ typedef struct flushline_entry {
 } flushline_entry;
 
 int flushline_open_listing(const flushline_client *client, uint64_t directory, flushline_listing **listing);
+int flushline_open_listing_path(const flushline_client *client, const char *directory, flushline_listing **listing);
 /* Returns 1, or 0 after the last entry. */
 int flushline_read_entry(flushline_listing *listing, flushline_entry *entry);
 void flushline_close_listing(flushline_listing *listing);
@@ -127,16 +148,22 @@ void flushline_close_listing(flushline_listing *listing);
 
 /* Keeps `inode` from being freed. `access` is a mask of R_OK, W_OK and X_OK. */
 int flushline_open(const flushline_client *client, uint64_t inode, uint8_t access, flushline_file **file);
-/* Frees `file`, also if it fails. */
+int flushline_open_path(const flushline_client *client, const char *path, uint8_t access, flushline_file **file);
+int flushline_get_file_id(const flushline_file *file, uint64_t *inode);
+/* Lets the inode be freed, also if it fails. A second call does nothing. */
+int flushline_release(flushline_file *file);
+/* Like flushline_release, and frees `file`. */
 int flushline_close(flushline_file *file);
 /* Raises the size and the block count, and returns 1. If `*truncation_count` is out of date, it only updates that and
  * returns 0; then measure the data again. Start with 0. */
 int flushline_report_size(const flushline_client *client, uint64_t inode, uint64_t size, uint32_t block_count,
                           int64_t mtime_ns, uint64_t *truncation_count);
+int flushline_report_size_path(const flushline_client *client, const char *path, uint64_t size, uint32_t block_count,
+                               int64_t mtime_ns, uint64_t *truncation_count);
 
 /* The changelog (docs/spec/changelog.md), which only root may use */
 
-/* Its texts are valid until the next call on the reader. Absent members are 0 or NULL. */
+/* The texts from flushline_read_change are valid until the next call on the reader. Absent members are 0 or NULL. */
 typedef struct flushline_change {
     const char *operation; /* "create", "unlink", "rename", "free", "gap" and so on. */
     uint64_t id;
@@ -156,7 +183,13 @@ int flushline_unregister_consumer(const flushline_client *client, const char *co
 int flushline_open_changelog(const flushline_client *client, const char *consumer, flushline_changelog **reader);
 /* Returns 1, or 0 once it has caught up. A later call finds later changes. */
 int flushline_read_change(flushline_changelog *reader, flushline_change *change);
-/* Makes later readers start after the last change that this one has returned. */
+/* Like flushline_read_change, for a caller that can be interrupted before it has the change. The reader stays before the
+ * change, whose texts are in `buffer`. Fails with ERANGE if they exceed `capacity`. */
+int flushline_peek_change(flushline_changelog *reader, flushline_change *change, void *buffer, size_t capacity,
+                          uint64_t *number);
+/* Moves the reader past the change with this `number`. Returns false if another call has done so. */
+bool flushline_take_change(flushline_changelog *reader, uint64_t number);
+/* Makes later readers start after the last change that this one has read or taken. */
 int flushline_acknowledge_changes(flushline_changelog *reader);
 void flushline_close_changelog(flushline_changelog *reader);
 

@@ -16,7 +16,7 @@ pub type Output<'a, T> = Option<&'a mut MaybeUninit<T>>;
 /// NULL, or a C string that outlives the call.
 #[derive(Clone, Copy)]
 #[repr(transparent)]
-pub struct Text(*const c_char);
+pub struct Text(pub *const c_char);
 
 impl Text {
     pub fn new(text: Option<&CStr>) -> Self {
@@ -42,6 +42,7 @@ impl Text {
 }
 
 /// The start of an array that outlives the call, or NULL if that is empty.
+#[derive(Clone, Copy)]
 #[repr(transparent)]
 pub struct Array<T>(pub *const T);
 
@@ -58,22 +59,30 @@ impl<T> Array<T> {
     }
 }
 
-/// Copies `value` to `buffer` unless `capacity` is 0, and returns its size.
-///
-/// # Safety
-/// `buffer` must be NULL or have `capacity` writable bytes.
-pub unsafe fn copy_result(value: &[u8], buffer: *mut u8, capacity: usize) -> CallResult<c_int> {
-    if capacity > 0 {
-        require_pointer((!buffer.is_null()).then_some(()))?;
-        if value.len() > capacity {
-            return Err(CallError::from(Errno::ERANGE));
+/// NULL, or writable memory of the caller.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub struct Buffer(pub *mut u8);
+
+impl Buffer {
+    /// Copies `value` to the buffer unless `capacity` is 0, and returns its size.
+    ///
+    /// # Safety
+    /// The buffer must be NULL or have `capacity` bytes.
+    pub unsafe fn copy_result(self, value: &[u8], capacity: usize) -> CallResult<c_int> {
+        if capacity > 0 {
+            require_pointer((!self.0.is_null()).then_some(()))?;
+            if value.len() > capacity {
+                return Err(CallError::from(Errno::ERANGE));
+            }
+            // SAFETY: The value fits, and is not in the caller's memory.
+            unsafe { self.0.copy_from_nonoverlapping(value.as_ptr(), value.len()) };
         }
-        // SAFETY: The value fits, and is not in the caller's memory.
-        unsafe { buffer.copy_from_nonoverlapping(value.as_ptr(), value.len()) };
+        Ok(value.len() as c_int)
     }
-    Ok(value.len() as c_int)
 }
 
+#[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Xattr {
     pub name: Text,
@@ -82,7 +91,7 @@ pub struct Xattr {
 }
 
 impl Xattr {
-    pub fn to_pair(&self) -> CallResult<(Bytes, Bytes)> {
+    pub fn to_pair(self) -> CallResult<(Bytes, Bytes)> {
         // SAFETY: The header demands `value_size` bytes.
         let value = unsafe { self.value.as_slice(self.value_size) }?;
         Ok((self.name.to_bytes()?, Bytes::copy_from_slice(value)))

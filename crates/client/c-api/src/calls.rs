@@ -17,6 +17,7 @@ thread_local! {
     static ERROR_MESSAGE: RefCell<CString> = RefCell::default();
 }
 
+#[derive(Clone)]
 pub struct CallError {
     pub errno: c_int,
     pub message: String,
@@ -97,22 +98,24 @@ impl Wake for ThreadWaker {
     }
 }
 
-/// Blocks until `call` has ended, and returns its value or its negative errno.
-pub fn run_call(call: impl Future<Output = CallResult<c_int>>) -> c_int {
-    let (mut call, waker) =
-        (pin!(call), Waker::from(Arc::new(ThreadWaker(std::thread::current()))));
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let (mut future, waker) =
+        (pin!(future), Waker::from(Arc::new(ThreadWaker(std::thread::current()))));
     loop {
-        match call.as_mut().poll(&mut Context::from_waker(&waker)) {
+        match future.as_mut().poll(&mut Context::from_waker(&waker)) {
             Poll::Pending => std::thread::park(),
-            Poll::Ready(Ok(value)) => return value,
-            Poll::Ready(Err(CallError { errno, message })) => {
-                // A handler of `atexit` runs after the destructors of its thread.
-                _ = ERROR_MESSAGE
-                    .try_with(|text| text.replace(CString::new(message).unwrap_or_default()));
-                return -errno;
-            }
+            Poll::Ready(value) => return value,
         }
     }
+}
+
+/// Blocks until `call` has ended, and returns its value or its negative errno.
+pub fn run_call(call: impl Future<Output = CallResult<c_int>>) -> c_int {
+    block_on(call).unwrap_or_else(|CallError { errno, message }| {
+        // A handler of `atexit` runs after the destructors of its thread.
+        _ = ERROR_MESSAGE.try_with(|text| text.replace(CString::new(message).unwrap_or_default()));
+        -errno
+    })
 }
 
 #[unsafe(no_mangle)]

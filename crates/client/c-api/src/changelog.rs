@@ -1,90 +1,52 @@
 //! Consumers of the changelog.
 
-use std::ffi::{CString, c_int};
+use std::ffi::c_int;
+use std::sync::{Mutex, MutexGuard};
 
-use flushline_client::{ChangelogReader, ChangelogRecord, InodeId, Name};
+use flushline_client::{ChangelogReader, Errno};
 
-use crate::arguments::{Array, CAttributes, Output, Text, Xattr};
-use crate::calls::{Handle, require_pointer, run_call};
-use crate::names::to_c_string;
-use crate::session::ClientArgument;
+use crate::arguments::{Buffer, Output, Text};
+use crate::calls::{CallResult, Handle, block_on, require_pointer, run_call};
+use crate::changes::{Change, ChangeBuffer};
+use crate::session::{ClientArgument, lock_client};
+
+const INITIAL_BUFFER_BYTES: usize = 1024;
 
 struct OpenChangelog {
     reader: ChangelogReader,
-    last_change: ChangeStorage,
+    /// The number of the next change, which counts those that the cursor has passed.
+    next_number: u64,
+    /// Whether `flushline_peek_change` has returned that change.
+    is_next_peeked: bool,
+    /// What the last change of `flushline_read_change` points to.
+    buffer: Vec<u8>,
 }
 
-/// Owns what a [`Change`] points to.
-#[derive(Default)]
-struct ChangeStorage {
-    record: Option<ChangelogRecord>,
-    texts: Vec<CString>,
-    xattrs: Vec<Xattr>,
+type Changelog = Handle<Mutex<OpenChangelog>>;
+
+fn lock_changelog(changelog: Option<&Changelog>) -> CallResult<MutexGuard<'_, OpenChangelog>> {
+    Ok(Handle::get_value(changelog)?.lock().expect("a panic aborts the process"))
 }
 
-#[repr(C)]
-struct Change {
-    operation: Text,
-    id: u64,
-    parent: u64,
-    name: Text,
-    new_parent: u64,
-    new_name: Text,
-    replaced: u64,
-    inode: CAttributes,
-    xattrs: Array<Xattr>,
-    xattr_count: usize,
-}
-
-impl ChangeStorage {
-    fn store_record(&mut self, record: ChangelogRecord) -> Change {
-        self.texts.clear();
-        self.xattrs.clear();
-        let record = self.record.insert(record);
-        let mut store_text = |text: &[u8]| {
-            self.texts.push(to_c_string(text));
-            Text::new(self.texts.last().map(CString::as_c_str))
-        };
-        let [(parent, name), (new_parent, new_name)] =
-            [&record.entry, &record.new_entry].map(|entry: &Option<(InodeId, Name)>| match entry {
-                Some((parent, name)) => (parent.0, store_text(name.as_bytes())),
-                None => (0, Text::new(None)),
-            });
-        let xattrs = record.inode.as_ref().and_then(|inode| inode.xattrs.as_ref());
-        self.xattrs.extend(xattrs.into_iter().flatten().map(|(name, value)| Xattr {
-            name: store_text(name),
-            value: Array(value.as_ptr()),
-            value_size: value.len(),
-        }));
-        Change {
-            operation: store_text(format!("{:?}", record.kind).to_lowercase().as_bytes()),
-            id: record.id.0,
-            parent,
-            name,
-            new_parent,
-            new_name,
-            replaced: record.replaced.map_or(0, |id| id.0),
-            inode: record.inode.as_ref().map(|inode| inode.attributes.into()).unwrap_or_default(),
-            xattrs: Array(if xattrs.is_some() { self.xattrs.as_ptr() } else { std::ptr::null() }),
-            xattr_count: self.xattrs.len(),
-        }
+impl OpenChangelog {
+    /// Moves the cursor past a record that the reader has peeked.
+    fn pass_record(&mut self) {
+        block_on(self.reader.read_record()).expect("a peeked record needs no request");
+        (self.next_number, self.is_next_peeked) = (self.next_number + 1, false);
     }
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_register_consumer(client: ClientArgument, consumer: Text) -> c_int {
     run_call(async {
-        Ok(Handle::get_value(client)?.register_consumer(&consumer.to_name()?).await.map(|()| 0)?)
+        Ok(lock_client(client)?.register_consumer(&consumer.to_name()?).await.map(|()| 0)?)
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_unregister_consumer(client: ClientArgument, consumer: Text) -> c_int {
     run_call(async {
-        Ok(Handle::get_value(client)?
-            .unregister_consumer(&consumer.to_name()?)
-            .await
-            .map(|()| 0)?)
+        Ok(lock_client(client)?.unregister_consumer(&consumer.to_name()?).await.map(|()| 0)?)
     })
 }
 
@@ -92,39 +54,75 @@ extern "C" fn flushline_unregister_consumer(client: ClientArgument, consumer: Te
 extern "C" fn flushline_open_changelog(
     client: ClientArgument,
     consumer: Text,
-    result: Output<Box<Handle<OpenChangelog>>>,
+    result: Output<Box<Changelog>>,
 ) -> c_int {
     run_call(async {
-        let reader = Handle::get_value(client)?.open_changelog(consumer.to_name()?).await?;
-        let last_change = ChangeStorage::default();
-        require_pointer(result)?.write(Handle::new(OpenChangelog { reader, last_change }));
+        let reader = lock_client(client)?.open_changelog(consumer.to_name()?).await?;
+        let buffer = vec![0; INITIAL_BUFFER_BYTES];
+        let changelog = OpenChangelog { reader, next_number: 0, is_next_peeked: false, buffer };
+        require_pointer(result)?.write(Handle::new(changelog.into()));
         Ok(0)
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_read_change(
-    changelog: Option<&mut Handle<OpenChangelog>>,
+    changelog: Option<&Changelog>,
     change: Output<Change>,
 ) -> c_int {
     run_call(async {
-        let (changelog, change) = (Handle::get_value_mut(changelog)?, require_pointer(change)?);
-        let Some(record) = changelog.reader.read_record().await? else { return Ok(0) };
-        change.write(changelog.last_change.store_record(record));
+        let (changelog, change) = (&mut *lock_changelog(changelog)?, require_pointer(change)?);
+        let Some(record) = block_on(changelog.reader.peek_record())? else { return Ok(0) };
+        let buffer = &mut changelog.buffer;
+        change.write(loop {
+            match ChangeBuffer::from_slice(buffer).store_record(record) {
+                Some(change) => break change,
+                None => buffer.resize(2 * buffer.len(), 0),
+            }
+        });
+        changelog.pass_record();
         Ok(1)
     })
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn flushline_acknowledge_changes(
-    changelog: Option<&mut Handle<OpenChangelog>>,
+unsafe extern "C" fn flushline_peek_change(
+    changelog: Option<&Changelog>,
+    change: Output<Change>,
+    buffer: Buffer,
+    capacity: usize,
+    number: Output<u64>,
 ) -> c_int {
     run_call(async {
-        Ok(Handle::get_value_mut(changelog)?.reader.acknowledge().await.map(|()| 0)?)
+        let (changelog, change) = (&mut *lock_changelog(changelog)?, require_pointer(change)?);
+        // SAFETY: The header demands `capacity` bytes.
+        let (buffer, number) =
+            (unsafe { ChangeBuffer::new(buffer, capacity) }?, require_pointer(number)?);
+        let Some(record) = block_on(changelog.reader.peek_record())? else { return Ok(0) };
+        change.write(buffer.store_record(record).ok_or(Errno::ERANGE)?);
+        number.write(changelog.next_number);
+        changelog.is_next_peeked = true;
+        Ok(1)
     })
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn flushline_close_changelog(changelog: Option<Box<Handle<OpenChangelog>>>) {
+extern "C" fn flushline_take_change(changelog: Option<&Changelog>, number: u64) -> bool {
+    lock_changelog(changelog).is_ok_and(|mut changelog| {
+        let is_next = changelog.is_next_peeked && number == changelog.next_number;
+        if is_next {
+            changelog.pass_record();
+        }
+        is_next
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_acknowledge_changes(changelog: Option<&Changelog>) -> c_int {
+    run_call(async { Ok(block_on(lock_changelog(changelog)?.reader.acknowledge()).map(|()| 0)?) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_close_changelog(changelog: Option<Box<Changelog>>) {
     _ = Handle::take_value(changelog);
 }

@@ -7,6 +7,8 @@
 mod arguments;
 mod calls;
 mod changelog;
+mod changes;
 mod inodes;
 mod names;
 mod session;
+mod targets;

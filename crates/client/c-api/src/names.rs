@@ -8,7 +8,8 @@ use crate::arguments::{
     Array, CAttributes, Output, Text, Xattr, store_attributes, to_kind_bits, to_mode,
 };
 use crate::calls::{CallResult, Handle, require_pointer, run_call};
-use crate::session::ClientArgument;
+use crate::session::{ClientArgument, lock_client};
+use crate::targets::{Target, export_inode_call};
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_stat(
@@ -18,24 +19,26 @@ extern "C" fn flushline_stat(
     result: Output<CAttributes>,
 ) -> c_int {
     run_call(async {
-        let (client, symlink) =
-            (Handle::get_value(client)?, FinalSymlink::follow_if(follows_symlink));
+        let (client, symlink) = (lock_client(client)?, FinalSymlink::follow_if(follows_symlink));
         Ok(store_attributes(result, client.stat_path(path.as_path()?, symlink).await?))
     })
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn flushline_lookup(
-    client: ClientArgument,
-    directory: u64,
+export_inode_call!(
+    flushline_lookup,
+    flushline_lookup_path,
+    look_up_name(name: Text, result: Output<CAttributes>)
+);
+async fn look_up_name(
+    directory: Target<'_>,
     name: Text,
-    result: Output<CAttributes>,
-) -> c_int {
-    run_call(async {
-        let lookup =
-            Handle::get_value(client)?.lookup_attributes(InodeId(directory), name.to_name()?);
-        Ok(store_attributes(result, lookup.await?))
-    })
+    result: Output<'_, CAttributes>,
+) -> CallResult<c_int> {
+    let name = name.to_name()?;
+    let lookup = directory.run_read(async |client, directory| {
+        client.lookup_attributes(directory, name.clone()).await
+    });
+    Ok(store_attributes(result, lookup.await?))
 }
 
 #[unsafe(no_mangle)]
@@ -50,12 +53,9 @@ unsafe extern "C" fn flushline_create(
     run_call(async {
         // SAFETY: The header demands `xattr_count` elements.
         let xattrs = unsafe { xattrs.as_slice(xattr_count) }?;
-        let xattrs = xattrs.iter().map(Xattr::to_pair).collect::<CallResult<_>>()?;
-        let create = Handle::get_value(client)?.create_file_with_xattrs(
-            path.as_path()?,
-            to_mode(mode),
-            xattrs,
-        );
+        let xattrs = xattrs.iter().copied().map(Xattr::to_pair).collect::<CallResult<_>>()?;
+        let client = lock_client(client)?;
+        let create = client.create_file_with_xattrs(path.as_path()?, to_mode(mode), xattrs);
         Ok(store_attributes(result, create.await?.value))
     })
 }
@@ -69,7 +69,7 @@ extern "C" fn flushline_mkdir(
     result: Output<CAttributes>,
 ) -> c_int {
     run_call(async {
-        let (client, path, mode) = (Handle::get_value(client)?, path.as_path()?, to_mode(mode));
+        let (client, path, mode) = (lock_client(client)?, path.as_path()?, to_mode(mode));
         let layout = Layout { stripe_count, first_shard: None };
         let created = match stripe_count {
             0 => client.create_directory(path, mode, None).await?,
@@ -82,7 +82,7 @@ extern "C" fn flushline_mkdir(
 #[unsafe(no_mangle)]
 extern "C" fn flushline_symlink(client: ClientArgument, target: Text, path: Text) -> c_int {
     run_call(async {
-        Handle::get_value(client)?.create_symlink(target.to_bytes()?, path.as_path()?).await?;
+        lock_client(client)?.create_symlink(target.to_bytes()?, path.as_path()?).await?;
         Ok(0)
     })
 }
@@ -90,9 +90,7 @@ extern "C" fn flushline_symlink(client: ClientArgument, target: Text, path: Text
 #[unsafe(no_mangle)]
 extern "C" fn flushline_link(client: ClientArgument, existing_path: Text, path: Text) -> c_int {
     run_call(async {
-        Handle::get_value(client)?
-            .create_hard_link(existing_path.as_path()?, path.as_path()?)
-            .await?;
+        lock_client(client)?.create_hard_link(existing_path.as_path()?, path.as_path()?).await?;
         Ok(0)
     })
 }
@@ -105,24 +103,42 @@ extern "C" fn flushline_rename(
     no_replace: bool,
 ) -> c_int {
     run_call(async {
-        Handle::get_value(client)?
-            .rename_path(path.as_path()?, new_path.as_path()?, no_replace)
-            .await?;
+        lock_client(client)?.rename_path(path.as_path()?, new_path.as_path()?, no_replace).await?;
         Ok(0)
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_unlink(client: ClientArgument, path: Text) -> c_int {
-    run_call(async {
-        Ok(Handle::get_value(client)?.remove_file(path.as_path()?).await.map(|_| 0)?)
-    })
+    run_call(async { Ok(lock_client(client)?.remove_file(path.as_path()?).await.map(|_| 0)?) })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_rmdir(client: ClientArgument, path: Text) -> c_int {
+    run_call(async { Ok(lock_client(client)?.remove_directory(path.as_path()?).await.map(|_| 0)?) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_rename_entry(
+    client: ClientArgument,
+    directory: u64,
+    name: Text,
+    new_name: Text,
+    moved: Output<u64>,
+) -> c_int {
     run_call(async {
-        Ok(Handle::get_value(client)?.remove_directory(path.as_path()?).await.map(|_| 0)?)
+        let (client, directory) = (lock_client(client)?, InodeId(directory));
+        let (name, new_name, moved) =
+            (name.to_name()?, new_name.to_name()?, require_pointer(moved)?);
+        moved.write(client.rename(directory, name, directory, new_name, true).await?.value.0);
+        Ok(0)
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_unlink_entry(client: ClientArgument, directory: u64, name: Text) -> c_int {
+    run_call(async {
+        Ok(lock_client(client)?.unlink(InodeId(directory), name.to_name()?).await.map(|_| 0)?)
     })
 }
 
@@ -139,23 +155,26 @@ struct Entry {
     kind: u32,
 }
 
-pub fn to_c_string(name: &[u8]) -> CString {
+fn to_c_string(name: &[u8]) -> CString {
     CString::new(name).expect("the service accepts no name with a NUL")
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn flushline_open_listing(
-    client: ClientArgument,
-    directory: u64,
-    result: Output<Box<Handle<OpenListing>>>,
-) -> c_int {
-    run_call(async {
-        let mut listing = Handle::get_value(client)?.list_directory(InodeId(directory));
-        let page = listing.read_page().await?.unwrap_or_default().into_iter();
-        let last_name = CString::default();
-        require_pointer(result)?.write(Handle::new(OpenListing { listing, page, last_name }));
-        Ok(0)
-    })
+export_inode_call!(
+    flushline_open_listing,
+    flushline_open_listing_path,
+    open_listing(result: Output<Box<Handle<OpenListing>>>)
+);
+async fn open_listing(
+    directory: Target<'_>,
+    result: Output<'_, Box<Handle<OpenListing>>>,
+) -> CallResult<c_int> {
+    let result = require_pointer(result)?;
+    let listing = directory.run_read(async |client, directory| {
+        let (listing, page) = client.start_listing(directory).await?;
+        Ok(OpenListing { listing, page: page.into_iter(), last_name: CString::default() })
+    });
+    result.write(Handle::new(listing.await?));
+    Ok(0)
 }
 
 #[unsafe(no_mangle)]

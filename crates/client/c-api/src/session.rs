@@ -1,15 +1,66 @@
 //! Connections.
 
 use std::ffi::c_int;
+use std::ops::Deref;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use flushline_client::{Client, Cluster, Durability, LeasePolicy};
 
 use crate::arguments::{Output, Text, to_mode};
-use crate::calls::{CallError, CallResult, Handle, require_pointer, run_call};
+use crate::calls::{CallError, CallResult, Handle, block_on, require_pointer, run_call};
 
-pub type ClientArgument<'a> = Option<&'a Handle<Client>>;
+pub type ClientArgument<'a> = Option<&'a Handle<Session>>;
+
+pub struct Session {
+    /// Each call holds a read lock, so the shutdown waits for it before it takes the client.
+    client: RwLock<Option<Client>>,
+    /// Keeps new calls from waiting behind the shutdown.
+    is_closing: AtomicBool,
+    shutdown_result: OnceLock<CallResult<c_int>>,
+}
+
+pub struct ClientGuard<'a>(RwLockReadGuard<'a, Option<Client>>);
+
+impl Deref for ClientGuard<'_> {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        self.0.as_ref().expect("`lock_client` has found the client")
+    }
+}
+
+/// Returns the client for one call.
+pub fn lock_client(session: ClientArgument) -> CallResult<ClientGuard> {
+    let session = Handle::get_value(session)?;
+    let guard = (!session.is_closing.load(Ordering::Relaxed))
+        .then(|| session.client.read().expect("a panic aborts the process"));
+    let build_error = || CallError { errno: libc::EBADF, message: "the client is closed".into() };
+    guard.filter(|client| client.is_some()).map(ClientGuard).ok_or_else(build_error)
+}
+
+impl Session {
+    fn new(client: Client) -> Self {
+        let (is_closing, shutdown_result) = Default::default();
+        Self { client: RwLock::new(Some(client)), is_closing, shutdown_result }
+    }
+
+    /// The first caller ends the session, and all others wait for its result.
+    fn shut_down(&self) -> CallResult<c_int> {
+        self.is_closing.store(true, Ordering::Relaxed);
+        let end_session = || {
+            let client = self.client.write().expect("a panic aborts the process").take();
+            let client = client.expect("only the first shutdown takes the client");
+            let result = block_on(client.fsync());
+            // A listing or a file may keep the session until the process exits.
+            client.return_leases();
+            Ok(result.map(|()| 0)?)
+        };
+        self.shutdown_result.get_or_init(end_session).clone()
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 #[repr(C)]
@@ -48,27 +99,27 @@ fn connect_client(directory: Text, options: Options) -> CallResult<Client> {
 extern "C" fn flushline_connect(
     cluster_directory: Text,
     options: Option<&Options>,
-    client: Output<Box<Handle<Client>>>,
+    client: Output<Box<Handle<Session>>>,
 ) -> c_int {
     run_call(async {
         let options = options.copied().unwrap_or_default();
-        require_pointer(client)?.write(Handle::new(connect_client(cluster_directory, options)?));
+        let client = require_pointer(client)?;
+        client.write(Handle::new(Session::new(connect_client(cluster_directory, options)?)));
         Ok(0)
     })
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn flushline_fsync(client: ClientArgument) -> c_int {
-    run_call(async { Ok(Handle::get_value(client)?.fsync().await.map(|()| 0)?) })
+    run_call(async { Ok(lock_client(client)?.fsync().await.map(|()| 0)?) })
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn flushline_disconnect(client: Option<Box<Handle<Client>>>) -> c_int {
-    run_call(async {
-        let client = Handle::take_value(client)?;
-        let result = client.fsync().await;
-        // A listing or a file may keep the session until the process exits.
-        client.return_leases();
-        Ok(result.map(|()| 0)?)
-    })
+extern "C" fn flushline_shutdown(client: ClientArgument) -> c_int {
+    run_call(async { Handle::get_value(client)?.shut_down() })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn flushline_disconnect(client: Option<Box<Handle<Session>>>) -> c_int {
+    run_call(async { Handle::take_value(client)?.shut_down() })
 }

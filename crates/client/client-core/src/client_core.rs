@@ -188,6 +188,17 @@ impl<T> ClientCore<T> {
         self.sessions.get_open(client).start_scope(&self.shared)
     }
 
+    /// Starts reads that end within `timeout`, and by the deadline of the call `parent`, which awaits them.
+    pub fn start_query_scope(
+        &mut self,
+        now: Timestamp,
+        timeout: Duration,
+        parent: Option<&CallScope>,
+    ) -> CallScope {
+        self.shared.advance_clock(now);
+        CallScope::for_query(self.shared.now + timeout, parent)
+    }
+
     /// Like [`Self::submit`], with the deadline and the dependencies of a `scope` of the same `client`.
     #[inline]
     pub fn submit_in_scope(

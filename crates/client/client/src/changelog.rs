@@ -30,9 +30,10 @@ impl Client {
     /// # Errors
     /// `ENOSPC` if there are [`MAX_CONSUMER_COUNT`](flushline_protocol::MAX_CONSUMER_COUNT) others.
     pub async fn register_consumer(&self, consumer: &Name) -> Result<()> {
+        let client = self.with_mutation_scope();
         let register = |shard| {
             let consumer = consumer.clone();
-            self.execute_saved(Operation::RegisterConsumer { shard, consumer, has_gap: false })
+            client.execute_saved(Operation::RegisterConsumer { shard, consumer, has_gap: false })
         };
         // `cluster add-shards` copies the consumers of the first shard.
         register(CURSOR_SHARD).await?;
@@ -51,14 +52,16 @@ impl Client {
     /// # Errors
     /// `ENOENT` if it is not registered.
     pub async fn unregister_consumer(&self, consumer: &Name) -> Result<()> {
+        let client = self.with_mutation_scope();
         let unregister = |shard| {
-            self.execute_saved(Operation::UnregisterConsumer { shard, consumer: consumer.clone() })
+            client
+                .execute_saved(Operation::UnregisterConsumer { shard, consumer: consumer.clone() })
         };
         let unregister_elsewhere = || {
             let shards = (1..self.shard_count()).map(ShardId);
             try_join_all(shards.map(|shard| ignore_absence(unregister(shard))))
         };
-        self.get_changelog_status(CURSOR_SHARD).await?;
+        client.get_changelog_status(CURSOR_SHARD).await?;
         unregister_elsewhere().await?;
         // After an interruption up to here, the consumer is still listed.
         let result = unregister(CURSOR_SHARD).await;
@@ -136,8 +139,9 @@ impl Client {
         let get_position = |cursor: &ChangelogCursor, shard: ShardId| {
             cursor.0.get(usize::from(shard.0)).unwrap_or(&ShardCursor::default()).position
         };
+        let client = self.with_mutation_scope();
         let acknowledge = |shard, stored_cursor| {
-            self.execute_saved(Operation::AcknowledgeChangelog {
+            client.execute_saved(Operation::AcknowledgeChangelog {
                 shard,
                 consumer: consumer.clone(),
                 position: get_position(cursor, shard),
@@ -169,14 +173,20 @@ impl ChangelogReader {
     /// Returns the next record, or `None` once it has returned all that were saved when the first call
     /// after the previous `None` began. After an error, or if the future is dropped, no record is skipped.
     pub async fn read_record(&mut self) -> Result<Option<ChangelogRecord>> {
+        if self.peek_record().await?.is_none() {
+            return Ok(None);
+        }
+        self.has_unacknowledged_record = true;
+        Ok(self.merger.pop_record())
+    }
+
+    /// Like [`Self::read_record`], but the cursor stays before the record. The next call of either returns it
+    /// again, without waiting.
+    pub async fn peek_record(&mut self) -> Result<Option<&ChangelogRecord>> {
         if std::mem::take(&mut self.is_pass_finished) {
             self.merger.start_pass();
         }
-        loop {
-            if let Some(record) = self.merger.pop_record() {
-                self.has_unacknowledged_record = true;
-                return Ok(Some(record));
-            }
+        while self.merger.peek_record().is_none() {
             self.merger.add_shards(self.client.shard_count());
             let reads = self.merger.list_reads();
             if reads.is_empty() {
@@ -189,6 +199,7 @@ impl ChangelogReader {
                 result.or(Err(Error::UnexpectedReply(OperationKind::ReadChangelog)))?;
             }
         }
+        Ok(self.merger.peek_record())
     }
 
     /// The cursor after the last record that was returned.

@@ -19,8 +19,9 @@ use crate::acls::add_umask;
 use crate::event_queue::EventSender;
 use crate::executor::spawn_inline;
 use crate::fsync_result::UnreportedLosses;
-use crate::io_thread::{Command, IoThread, LazyScope, ResultSender, ScopeTimeout, WatchSession};
+use crate::io_thread::{Command, IoThread, ResultSender, WatchSession};
 use crate::resolution::PathState;
+use crate::scope::{LazyScope, ScopeTimeout, to_preparation_error};
 use crate::{Cluster, ConnectError, Error, Result, generate_client_id};
 
 /// A session with a cluster. Clones are cheap and share the session.
@@ -36,6 +37,8 @@ pub struct Client {
     durability: Durability,
     umask: u16,
     scope: Option<Arc<LazyScope>>,
+    /// See [`Self::with_mutation_scope`].
+    is_in_mutation: bool,
 }
 
 pub(crate) struct Session {
@@ -83,7 +86,8 @@ impl Client {
         let (paths, job) = (Arc::new(PathState::new(&config)), config.job.clone());
         let io_thread = IoThread::spawn(Config { is_recording: false, ..config }, cluster)?;
         let session = Session::open(io_thread, paths, None);
-        Ok(Self { session, caller, job, durability: Durability::Sync, umask: 0, scope: None })
+        let (durability, scope) = (Durability::Sync, None);
+        Ok(Self { session, caller, job, durability, umask: 0, scope, is_in_mutation: false })
     }
 
     /// Returns a handle of the same session that acts as `caller`.
@@ -96,6 +100,7 @@ impl Client {
             durability: self.durability,
             umask: self.umask,
             scope,
+            is_in_mutation: self.is_in_mutation,
         }
     }
 
@@ -126,7 +131,14 @@ impl Client {
     ///
     /// Use it to resolve a path and then act on the result.
     pub fn with_call_scope(&self) -> Self {
-        self.enter_scope(ScopeTimeout::ShortenedBy(Duration::ZERO))
+        self.enter_scope(ScopeTimeout::PerCall)
+    }
+
+    /// Like [`with_call_scope`](Self::with_call_scope), for a mutation and the reads that prepare it. A read that
+    /// times out fails with [`Unavailable`](crate::Failure::Unavailable). So [`TimedOut`](crate::Failure::TimedOut)
+    /// means that the mutation was submitted, and the next [`fsync`](Self::fsync) tells its outcome.
+    pub fn with_mutation_scope(&self) -> Self {
+        Self { is_in_mutation: true, ..self.with_call_scope() }
     }
 
     /// Returns a handle of a new session on the same connections, for example after an eviction.
@@ -221,11 +233,17 @@ impl Client {
         truncate_arguments(&mut call);
         let path_mutation =
             PathCache::is_affected_by(&call.operation).then(|| Box::new(call.operation.clone()));
+        let is_preparation = self.is_in_mutation
+            && (!call.operation.is_mutation()
+                || matches!(call.operation, Operation::GrantIds { .. }));
         let build_command = |sender| {
             let sender = ResultSender { sender, session: Arc::clone(&self.session) };
             Command::Submit(call, self.job.clone(), self.durability, self.scope.clone(), sender)
         };
-        let response = self.call_io_thread(build_command).await??;
+        let response = match self.call_io_thread(build_command).await? {
+            Err(failure) if is_preparation => return Err(to_preparation_error(failure)),
+            result => result?,
+        };
         if let Some(operation) = path_mutation {
             self.path_state().lock_cache().apply_mutation(*operation, &response);
         }
@@ -246,14 +264,18 @@ impl Client {
     /// Returns a handle in the scope of `self`, or else in a new one.
     pub(crate) fn enter_scope(&self, timeout: ScopeTimeout) -> Self {
         let mut client = self.clone();
-        let create_scope = || Arc::new(LazyScope::new(timeout));
-        client.scope.get_or_insert_with(create_scope);
+        client.scope.get_or_insert_with(|| LazyScope::new(timeout));
         client
+    }
+
+    /// Returns a handle for reads that the call of `self` awaits for at most `timeout`.
+    pub(crate) fn enter_query_scope(&self, timeout: Duration) -> Self {
+        self.leave_scope().enter_scope(ScopeTimeout::Query { timeout, parent: self.scope.clone() })
     }
 
     /// Returns a handle that may outlive the call of `self`.
     pub(crate) fn leave_scope(&self) -> Self {
-        Self { scope: None, ..self.clone() }
+        Self { scope: None, is_in_mutation: false, ..self.clone() }
     }
 
     /// Runs the operations of `call` in one scope, and to their end even if the returned future is dropped.
@@ -263,6 +285,15 @@ impl Client {
         F: Future<Output: Send> + Send + 'static,
     {
         spawn_inline(call(self.with_call_scope()))
+    }
+
+    /// Like [`Self::run_call`], in the scope of a mutation.
+    pub(crate) fn run_mutation<F, C>(&self, call: C) -> impl Future<Output = F::Output> + use<F, C>
+    where
+        C: FnOnce(Self) -> F,
+        F: Future<Output: Send> + Send + 'static,
+    {
+        spawn_inline(call(self.with_mutation_scope()))
     }
 
     pub(crate) fn open_watch_session(&self, events: EventSender) -> Self {
@@ -282,7 +313,7 @@ impl Client {
 
     pub(crate) fn record_cache_hit(&self) {
         if let Some(scope) = &self.scope {
-            scope.has_cache_hit.store(true, Ordering::Relaxed);
+            scope.record_cache_hit();
         }
     }
 

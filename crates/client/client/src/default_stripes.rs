@@ -6,7 +6,7 @@
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use flushline_client_core::RecentMap;
+use flushline_client_core::{DirectoryPlacer, RecentMap};
 use flushline_protocol::{Credentials, Errno, InodeId, MAX_STRIPE_COUNT, Operation, Success};
 
 use crate::{Client, Error, Result, XattrMode};
@@ -86,7 +86,7 @@ impl Client {
     /// Makes [`mkdir`](Self::mkdir) stripe the new subdirectories of `directory`, and theirs in turn. Other
     /// processes follow within a second.
     pub async fn set_default_stripes(&self, directory: InodeId, stripe_count: u16) -> Result<()> {
-        let (client, value) = (self.with_call_scope(), stripe_count.to_string());
+        let (client, value) = (self.with_mutation_scope(), stripe_count.to_string());
         if client.get_permissions(directory).await?.kind != crate::FileKind::Directory {
             return Err(Errno::ENOTDIR.into());
         }
@@ -102,10 +102,13 @@ impl Client {
         } else if let Some(stripe_count) = defaults.find_count(parent) {
             return stripe_count.min(shard_count);
         }
-        let start_time = Instant::now();
+        let (start_time, query_timeout) =
+            (Instant::now(), DirectoryPlacer::get_query_timeout(self.get_config()));
         let client = self.start_query_scope().with_caller(Credentials::default());
         let (stripe_count, read_time) = match client.read_default_stripes(parent).await {
             Ok(stripe_count) => (stripe_count, start_time),
+            // The deadline of this call must not cost later ones their stripes.
+            Err(_) if start_time.elapsed() < query_timeout => return 1,
             // Otherwise each mkdir would wait for the unavailable shard again.
             Err(_) => (1, Instant::now()),
         };

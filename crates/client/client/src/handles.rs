@@ -38,7 +38,7 @@ impl Client {
     /// `access` is a mask of 4 (read), 2 (write) and 1 (execute).
     pub async fn open(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
         self.check_write_access(&Operation::Open { inode, access })?;
-        let client = self.with_call_scope();
+        let client = self.with_mutation_scope();
         let mut result = client.open_cached_file(inode, access);
         // A read is cheaper than the two mutations of a handle.
         if result.is_none() && self.can_lease_existence(inode) {
@@ -97,8 +97,7 @@ impl Client {
         if self.access().is_read_only {
             return Err(Error::ReadOnly);
         }
-        let client = self.clone();
-        spawn_inline(async move {
+        self.run_mutation(|client| async move {
             let shard = parent.find_stripe(&name).shard();
             let known_id = match client.leases_new_files() {
                 true => None,

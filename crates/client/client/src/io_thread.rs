@@ -9,8 +9,8 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use flushline_client_core::{
-    CallScope, ClientCore, Config, ConnectionGroup, Failure, LeasePolicy, Output, Response,
-    SharedLeaseCache, UnsavedOperation,
+    ClientCore, Config, ConnectionGroup, Failure, LeasePolicy, Output, Response, SharedLeaseCache,
+    UnsavedOperation,
 };
 use flushline_protocol::{Call, ClientId, Durability, InodeId, ShardId};
 use flushline_transport::{Waker, read_clock};
@@ -21,6 +21,7 @@ use crate::client::Session;
 use crate::event_queue::EventSender;
 use crate::fsync_result::{FsyncResult, UnreportedLosses};
 use crate::leases::LeaseClock;
+use crate::scope::LazyScope;
 use crate::{Cluster, Driver, DriverError, Error, Result};
 
 pub(crate) struct ResultSender {
@@ -30,28 +31,6 @@ pub(crate) struct ResultSender {
 }
 
 type FsyncSender = (oneshot::Sender<FsyncResult>, UnreportedLosses);
-
-/// The scope of a compound call, which the I/O thread starts with the call's first operation.
-pub(crate) struct LazyScope {
-    timeout: ScopeTimeout,
-    /// If the call began with a hit, its session had no provisional mutation then.
-    pub(crate) has_cache_hit: AtomicBool,
-    scope: OnceLock<CallScope>,
-}
-
-impl LazyScope {
-    pub(crate) fn new(timeout: ScopeTimeout) -> Self {
-        Self { timeout, has_cache_hit: AtomicBool::new(false), scope: OnceLock::new() }
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum ScopeTimeout {
-    /// Each operation has its own timeout.
-    PerOperation,
-    /// All operations end within the configured timeout, less this duration.
-    ShortenedBy(Duration),
-}
 
 /// The session of one watcher.
 pub(crate) struct WatchSession {
@@ -262,21 +241,7 @@ impl Sessions {
             Command::TakeId(shard, sender) => _ = sender.send(core.take_id(now, shard)),
             Command::Submit(call, job, durability, lazy_scope, sender) => {
                 core.set_job(job);
-                let scope =
-                    lazy_scope.as_deref().map(|LazyScope { timeout, has_cache_hit, scope }| {
-                        scope.get_or_init(|| {
-                            let mut scope = core.start_scope(now, client);
-                            if has_cache_hit.load(Ordering::Relaxed) {
-                                scope = scope.without_dependencies();
-                            }
-                            match *timeout {
-                                ScopeTimeout::PerOperation => scope.without_deadline(),
-                                ScopeTimeout::ShortenedBy(duration) => {
-                                    scope.shorten_timeout(duration)
-                                }
-                            }
-                        })
-                    });
+                let scope = lazy_scope.as_ref().map(|it| it.get_or_start(core, now, client));
                 let context = Context::Operation(sender);
                 core.submit_in_scope(now, client, call, durability, scope, context);
             }

@@ -56,6 +56,7 @@ mod paths;
 mod placement;
 mod quotas;
 mod resolution;
+mod scope;
 mod stripes;
 mod tree_removal;
 

@@ -9,7 +9,6 @@ use flushline_protocol::{
 use futures_util::future::try_join_all;
 
 use crate::default_stripes::{DEFAULT_STRIPES_XATTR, parse_stripe_count};
-use crate::io_thread::ScopeTimeout;
 use crate::{Client, Error, Failure, Layout, Result};
 
 /// The result of a successful mutation.
@@ -116,6 +115,16 @@ impl Client {
     /// page has its own timeout.
     pub fn list_directory(&self, directory: InodeId) -> Listing {
         Listing { client: self.leave_scope(), directory, after: None, is_finished: false }
+    }
+
+    /// Like [`list_directory`](Self::list_directory), and reads the first page in the scope of `self`.
+    pub async fn start_listing(
+        &self,
+        directory: InodeId,
+    ) -> Result<(Listing, Vec<DirectoryEntry>)> {
+        let mut listing = Listing { client: self.clone(), ..self.list_directory(directory) };
+        let entries = listing.read_page().await?.unwrap_or_default();
+        Ok((Listing { client: self.leave_scope(), ..listing }, entries))
     }
 
     pub async fn readlink(&self, inode: InodeId) -> Result<Bytes> {
@@ -237,11 +246,9 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<Mutation<Attributes>> {
-        let (client, start_time) = (self.clone(), std::time::Instant::now());
-        crate::executor::spawn_inline(async move {
+        self.run_mutation(|client| async move {
             let stripe_count =
                 if shard.is_none() { client.find_default_stripes(parent).await } else { 1 };
-            let client = client.enter_scope(ScopeTimeout::ShortenedBy(start_time.elapsed()));
             let layout = Layout { stripe_count, first_shard: shard };
             let created = client.mkdir_with_layout(parent, name, mode, layout).await?;
             client.path_state().default_stripes.record_new_directory(created.value.id);

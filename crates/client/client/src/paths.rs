@@ -5,14 +5,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use flushline_client_core::{Failure, MissingComponent};
+use flushline_client_core::MissingComponent;
 use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId, Name, PathCall, ShardId,
 };
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, join, join3};
 
-use crate::io_thread::ScopeTimeout;
+use crate::scope::{ScopeTimeout, to_preparation_error};
 use crate::tree_removal::TreeRemoval;
 use crate::{ChangedInode, Client, Error, Layout, Mutation, Result};
 
@@ -134,7 +134,7 @@ impl Client {
         xattrs: std::collections::BTreeMap<Bytes, Bytes>,
     ) -> Result<Mutation<Attributes>> {
         let path = path.as_ref().to_owned();
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let (parent, name) = client.resolve_parent(&path).await?;
             if to_bytes(&path).ends_with(b"/") {
                 return Err(Errno::EISDIR.into());
@@ -176,7 +176,7 @@ impl Client {
         mkdir: impl FnOnce(Self, InodeId, Name) -> F + Send + 'static,
     ) -> Result<Mutation<Attributes>> {
         let path = path.as_ref().to_owned();
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             match client.resolve_parent(&path).await {
                 Ok((parent, name)) => mkdir(client, parent, name).await,
                 Err(Error::Errno(Errno::EINVAL)) => {
@@ -197,12 +197,12 @@ impl Client {
         shard: Option<ShardId>,
     ) -> Result<InodeId> {
         let path = path.as_ref().to_owned();
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let mut call = client.build_path_call(to_bytes(&path), FinalSymlink::Follow);
             loop {
                 let resolution = client.resolve_call(call.clone()).await?;
                 let Some(missing) = resolution.missing_component else {
-                    return match resolution.result.map_err(to_preparation_error)?.child {
+                    return match resolution.result?.child {
                         Child { id, kind: FileKind::Directory } => Ok(id),
                         _ => Err(Errno::EEXIST.into()),
                     };
@@ -219,7 +219,7 @@ impl Client {
         path: impl AsRef<Path>,
     ) -> Result<Mutation<Attributes>> {
         let (target, path) = (target.into(), path.as_ref().to_owned());
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let (parent, name) = client.resolve_file_parent(&path).await?;
             client.symlink(parent, name, target).await
         })
@@ -239,7 +239,7 @@ impl Client {
         new_path: impl AsRef<Path>,
     ) -> Result<Mutation<ChangedInode>> {
         let (path, new_path) = (path.as_ref().to_owned(), new_path.as_ref().to_owned());
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let destination = client.resolve_file_parent(&new_path).shared();
             let link = client.call_on_path(&path, FinalSymlink::NoFollow, |client, inode| {
                 let destination = destination.clone();
@@ -255,7 +255,7 @@ impl Client {
 
     pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<Mutation<InodeId>> {
         let path = path.as_ref().to_owned();
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let (parent, name) = client.resolve_parent(&path).await?;
             client.unlink(parent, name).await
         })
@@ -264,7 +264,7 @@ impl Client {
 
     pub async fn remove_directory(&self, path: impl AsRef<Path>) -> Result<Mutation<InodeId>> {
         let path = path.as_ref().to_owned();
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let (parent, name) = client.resolve_parent(&path).await?;
             client.rmdir(parent, name).await
         })
@@ -278,12 +278,12 @@ impl Client {
     pub async fn remove_tree(&self, path: impl AsRef<Path>) -> Result<()> {
         let (client, path) =
             (self.enter_scope(ScopeTimeout::PerOperation), path.as_ref().to_owned());
-        client.run_call(|client| async move { client.remove_tree_in_scope(&path).await }).await
+        client.run_mutation(|client| async move { client.remove_tree_in_scope(&path).await }).await
     }
 
     async fn remove_tree_in_scope(&self, path: &Path) -> Result<()> {
         let (parent, name) = self.resolve_parent(path).await?;
-        let child = self.lookup(parent, name.clone()).await.map_err(to_preparation_error)?;
+        let child = self.lookup(parent, name.clone()).await?;
         if child.kind != FileKind::Directory {
             return self.unlink(parent, name).await.map(drop);
         }
@@ -298,7 +298,7 @@ impl Client {
         no_replace: bool,
     ) -> Result<Mutation<InodeId>> {
         let (path, new_path) = (path.as_ref().to_owned(), new_path.as_ref().to_owned());
-        self.run_call(|client| async move {
+        self.run_mutation(|client| async move {
             let needs_directory = to_bytes(&new_path).ends_with(b"/");
             let moved =
                 OptionFuture::from(needs_directory.then(|| client.resolve_entry(to_bytes(&path))));
@@ -359,15 +359,6 @@ impl Client {
             follows_final_symlink: symlink == FinalSymlink::Follow,
             needs_attributes: false,
         }
-    }
-}
-
-/// Converts the error of a read that precedes the caller's operation. After its timeout that operation was
-/// never sent, so the outcome is known, and no fsync would report it.
-pub(crate) fn to_preparation_error(error: impl Into<Error>) -> Error {
-    match error.into() {
-        Error::Failed(Failure::TimedOut) => Error::Failed(Failure::Unavailable),
-        error => error,
     }
 }
 

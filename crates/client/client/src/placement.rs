@@ -5,7 +5,6 @@ use flushline_protocol::{InodeId, ShardId, Success, Timestamp};
 use futures_util::future::join_all;
 
 use crate::Client;
-use crate::io_thread::ScopeTimeout;
 
 impl Client {
     /// Asks every shard once, for a caller that places many directories below `directory` itself, and passes
@@ -32,8 +31,6 @@ impl Client {
 
     /// Returns a handle whose operations end within the time for which a placement may wait.
     pub(crate) fn start_query_scope(&self) -> Self {
-        let config = self.get_config();
-        let reduction = config.operation_timeout - DirectoryPlacer::get_query_timeout(config);
-        self.leave_scope().enter_scope(ScopeTimeout::ShortenedBy(reduction))
+        self.enter_query_scope(DirectoryPlacer::get_query_timeout(self.get_config()))
     }
 }

@@ -53,18 +53,19 @@ impl Client {
                     result => result,
                 }
             };
-            return self.run_call(create_directory).await;
+            return self.run_mutation(create_directory).await;
         }
+        let client = self.with_mutation_scope();
         // The placeholder of one shard stands for automatic placement, so that shard needs a granted id.
         if let Some(shard) = layout.first_shard
             && Some(id) == select_stripes(layout.stripe_count)
         {
             let operation = Operation::GrantIds { shard, count: STRIPED_ID_ALIGNMENT as u32 };
             let first =
-                execute_typed!(self, operation, Success::Granted { first, .. } => first).value;
+                execute_typed!(client, operation, Success::Granted { first, .. } => first).value;
             let granted = InodeId(first.0.next_multiple_of(STRIPED_ID_ALIGNMENT));
             id = granted.to_striped(layout.stripe_count).ok_or(Errno::EINVAL)?;
         }
-        self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
+        client.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
     }
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use flushline_protocol::{DirectoryEntry, Errno, FileKind, InodeId, Name};
 use futures_util::future::{join_all, try_join_all};
 
-use crate::paths::to_preparation_error;
+use crate::scope::to_preparation_error;
 use crate::{Client, Error, Listing, Result};
 
 /// The most lookups of ancestors for each listed name or removed directory.
@@ -138,7 +138,7 @@ impl<'a> TreeRemoval<'a> {
     async fn is_moved(&self, parent: InodeId, name: &Name, id: InodeId) -> Result<bool> {
         match self.client.lookup(parent, name.clone()).await {
             Err(Error::Errno(Errno::ENOENT)) => Ok(true),
-            result => Ok(result.map_err(to_preparation_error)?.id != id),
+            result => Ok(result?.id != id),
         }
     }
 

@@ -76,8 +76,9 @@ impl Filesystem {
         Ok(Self { state, receivers, runtime })
     }
 
-    fn get_client(&self, request: &Request) -> Result<Client, Error> {
-        Ok(self.state.get_client(read_credentials(request)?).with_job(self.state.find_job(request)))
+    fn get_mutation_client(&self, request: &Request) -> Result<Client, Error> {
+        let client = self.state.get_client(read_credentials(request)?);
+        Ok(client.with_job(self.state.find_job(request)).with_mutation_scope())
     }
 
     fn get_open_client(&self, request: &Request, access_mask: u8) -> Result<Client, Error> {
@@ -124,7 +125,7 @@ impl Filesystem {
     ) where
         F: Future<Output = Result<Mutation<Attributes>, Error>> + Send,
     {
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let location = to_location(parent, name);
         self.spawn_entry(request, reply, async move {
             let location = location?;
@@ -261,7 +262,7 @@ impl fuser::Filesystem for Filesystem {
         must_clear_set_id: bool,
         reply: ReplyAttr,
     ) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (id, changes) = (request.request_id(), to_changes(&changes));
         // The contents are truncated first, so the service must not refuse what the kernel has permitted.
         let is_open = handle.is_some() || self.has_data();
@@ -350,7 +351,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
         let operation =
             async move { state.unlink_entry(&client?, thread, location?).await.map(|()| true) };
@@ -358,7 +359,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
         let operation =
             async move { state.remove_directory(&client?, thread, location?).await.map(|()| true) };
@@ -400,7 +401,7 @@ impl fuser::Filesystem for Filesystem {
         if !no_replace && !flags.is_empty() {
             return reply.error(fuser::Errno::EINVAL);
         }
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let thread = request.into();
         let (from, to) = (to_location(parent, name), to_location(new_parent, new_name));
         let lock = if parent == new_parent { HeldLock::Inode(parent) } else { HeldLock::Rename };
@@ -445,7 +446,7 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (thread, location) = (request.into(), to_location(parent, name));
         let operation = split_io_error(async move {
             let (client, mode) = state.apply_umask(client?, parent, mode, umask);
@@ -736,7 +737,7 @@ impl fuser::Filesystem for Filesystem {
             _ if flags.is_empty() => XattrMode::CreateOrReplace,
             _ => return reply.error(fuser::Errno::EINVAL),
         };
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (thread, name, value) = (request.into(), to_bytes(name), Bytes::copy_from_slice(value));
         self.spawn_empty(request, reply, async move {
             state.set_xattr(&client?, thread, node, name, value, mode).await
@@ -795,7 +796,7 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (thread, name) = (request.into(), to_bytes(name));
         self.spawn_empty(request, reply, async move {
             state.remove_xattr(&client?, thread, node, name).await

@@ -191,6 +191,15 @@ impl MountState {
         self.get_client(Credentials::default())
     }
 
+    /// Like [`Self::get_client`], for another step of the call that `client` makes.
+    pub fn switch_caller(&self, client: &Client, caller: Credentials) -> Client {
+        client.with_caller(self.get_client(caller).caller().clone())
+    }
+
+    pub fn switch_to_root(&self, client: &Client) -> Client {
+        self.switch_caller(client, Credentials::default())
+    }
+
     /// For the operations that are exempt from root squash.
     pub fn get_unsquashed_client(&self) -> Client {
         self.get_root_client().with_caller(Credentials::default())

@@ -130,8 +130,25 @@ impl ChangelogMerger {
 
     /// Returns `None` if the next record needs another page, or if the pass has ended.
     pub fn pop_record(&mut self) -> Option<ChangelogRecord> {
+        self.peek_record()?;
+        let record = self.records.pop_front()?;
+        if record.kind == ChangeKind::Gap {
+            self.pass_gaps();
+        } else {
+            self.cursor.0[self.current_entry.0].record_count += 1;
+            if self.records.is_empty() {
+                self.finish_entry();
+            }
+        }
+        Some(record)
+    }
+
+    /// Like [`Self::pop_record`], but the cursor stays before the record.
+    pub fn peek_record(&mut self) -> Option<&ChangelogRecord> {
         if self.records.is_empty() && std::mem::take(&mut self.has_gap) {
-            return Some(self.pass_gaps());
+            let streams = (0..).map(ShardId).zip(&self.streams);
+            let shards = streams.filter_map(|(shard, stream)| stream.gap_end.map(|_| shard));
+            self.records.push_back(ChangelogRecord::for_gap(shards.collect()));
         }
         while self.records.is_empty() {
             let index = self.find_ready_shard()?;
@@ -144,24 +161,16 @@ impl ChangelogMerger {
                 self.finish_entry();
             }
         }
-        let record = self.records.pop_front();
-        self.cursor.0[self.current_entry.0].record_count += 1;
-        if self.records.is_empty() {
-            self.finish_entry();
-        }
-        record
+        self.records.front()
     }
 
-    fn pass_gaps(&mut self) -> ChangelogRecord {
-        let mut shards = Vec::new();
+    fn pass_gaps(&mut self) {
         for index in 0..self.streams.len() {
             if let Some(position) = self.streams[index].gap_end.take() {
                 self.cursor.0[index] = ShardCursor { position, record_count: 0 };
                 self.skip_unchanged_range(index);
-                shards.push(ShardId(index as u16));
             }
         }
-        ChangelogRecord::for_gap(shards)
     }
 
     fn finish_entry(&mut self) {

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use flushline_protocol::Timestamp;
 
@@ -33,12 +32,10 @@ impl CallScope {
         Self { dependency_limit: 0, dependency_failure: None, ..self }
     }
 
-    /// Moves the deadline forward, as if the timeout were shorter by `duration`.
-    pub fn shorten_timeout(self, duration: Duration) -> Self {
-        Self {
-            deadline: Timestamp(self.deadline.0.saturating_sub(duration.as_nanos() as u64)),
-            ..self
-        }
+    /// For reads that end by `deadline`, and by that of the call `parent`, which awaits them.
+    pub(crate) fn for_query(deadline: Timestamp, parent: Option<&Self>) -> Self {
+        let deadline = parent.map_or(deadline, |parent| parent.deadline.min(deadline));
+        Self { deadline, dependency_limit: 0, dependency_failure: None }
     }
 
     pub(super) fn get_dependency_failure(&self) -> Option<Failure> {

@@ -44,7 +44,7 @@ impl MountState {
         if mask != 0
             && let Some(scope) = read_root_scope(client, thread, mask)?
         {
-            self.check_root_ownership(&scope, inode).await?;
+            self.check_root_ownership(client, &scope, inode).await?;
         }
         Ok(())
     }
@@ -57,9 +57,9 @@ impl MountState {
         node: INodeNo,
     ) -> Result<(), Error> {
         if let Some(scope) = read_root_scope(client, thread, CAP_FOWNER)?
-            && self.has_set_id_bits(node).await?
+            && self.has_set_id_bits(client, node).await?
         {
-            self.check_root_ownership(&scope, to_inode(node)).await?;
+            self.check_root_ownership(client, &scope, to_inode(node)).await?;
         }
         Ok(())
     }
@@ -116,7 +116,7 @@ impl MountState {
         let caller = Credentials { uid: OVERFLOW_ID, gid: OVERFLOW_ID, groups: Vec::new() };
         let is_restricted = (must_clear_set_id && client.caller().uid == 0)
             || read_root_scope(client, thread, CAP_FSETID)?.is_some();
-        Ok(is_restricted.then(|| self.get_client(caller)))
+        Ok(is_restricted.then(|| self.switch_caller(client, caller)))
     }
 
     /// Fails with `EPERM` if the sticky bit forbids uid 0 to replace what is at `target`.
@@ -133,17 +133,18 @@ impl MountState {
             && let Some(child) =
                 ignore_missing(client.lookup(parent.id, target.name.clone()).await)?
         {
-            self.check_root_ownership(&scope, child.id).await?;
+            self.check_root_ownership(client, &scope, child.id).await?;
         }
         Ok(())
     }
 
     async fn check_root_ownership(
         &self,
+        client: &Client,
         scope: &CapabilityScope,
         inode: InodeId,
     ) -> Result<(), Error> {
-        match ignore_missing(self.get_root_client().get_permissions(inode).await)? {
+        match ignore_missing(self.switch_to_root(client).get_permissions(inode).await)? {
             Some(permissions) if permissions.uid != 0 && !scope.contains_uid(permissions.uid) => {
                 Err(Errno::EPERM.into())
             }

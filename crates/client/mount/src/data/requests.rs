@@ -286,7 +286,7 @@ impl MountState {
 
     /// The writer may not be the owner, so root does it.
     async fn clear_set_id_bits(&self, node: INodeNo) -> Result<(), DataError> {
-        if self.has_set_id_bits(node).await? {
+        if self.has_set_id_bits(&self.get_root_client(), node).await? {
             let (inode, changes) = (crate::convert::to_inode(node), AttributeChanges::default());
             let operation =
                 Operation::RemoveCapability { inode, changes, is_open: true, is_chown: true };

@@ -110,7 +110,9 @@ impl MountState {
         // A directory gets a name that is never absent only by replacing another one, which deletes that.
         let name_hash = DirectorySnapshot::hash_name(&location.name);
         for &(hash, id) in snapshot.subdirectories.iter() {
-            if hash == name_hash && (id == child || !self.is_live_directory(id).await?) {
+            if hash == name_hash
+                && (id == child || !self.is_live_directory(&self.get_root_client(), id).await?)
+            {
                 return Ok(false);
             }
         }

@@ -80,7 +80,7 @@ impl MountState {
             return Err(Errno::EPERM.into());
         }
         if changes.size.is_some() {
-            self.check_truncation(node).await?;
+            self.check_truncation(client, node).await?;
         }
         let remover = self.update_node(node, |node| node.capability_remover.take());
         let removes_capability = remover.is_ok_and(|remover| remover == Some(thread));
@@ -90,12 +90,12 @@ impl MountState {
         let is_chown = changes == AttributeChanges::default()
             && (self.are_data_calls_disabled()
                 || self.update_node(node, |node| node.writer_count == 0)?)
-            && self.has_set_id_bits(node).await?;
+            && self.has_set_id_bits(client, node).await?;
         if is_chown || changes.uid.or(changes.gid).is_some() {
             self.check_root_chown(client, thread, node).await?;
         }
         if changes.mode.is_some_and(|mode| mode & SETGID == 0) {
-            self.check_kernel_group(client.caller(), thread, node).await?;
+            self.check_kernel_group(client, thread, node).await?;
         }
         let changes = self.restrict_root_setgid(client, thread, inode, changes).await?;
         let truncation_client = match changes.size {
@@ -140,19 +140,19 @@ impl MountState {
     }
 
     /// Fails if the truncation of `node` would leave its contents in a data directory.
-    pub async fn check_truncation(&self, node: INodeNo) -> Result<(), Error> {
+    pub async fn check_truncation(&self, client: &Client, node: INodeNo) -> Result<(), Error> {
         let is_refused = self.get_data_directory().is_none()
-            && self.get_root_client().has_data_directory_layout(to_inode(node)).await?;
+            && self.switch_to_root(client).has_data_directory_layout(to_inode(node)).await?;
         if is_refused { Err(refuse_data_call(node)) } else { Ok(()) }
     }
 
     /// Whether a chown would change the mode of `node`.
-    pub async fn has_set_id_bits(&self, node: INodeNo) -> Result<bool, Error> {
+    pub async fn has_set_id_bits(&self, client: &Client, node: INodeNo) -> Result<bool, Error> {
         const EXECUTABLE_SETGID: u16 = SETGID | libc::S_IXGRP as u16;
         if self.update_node(node, |node| node.last_attributes.kind)? == FileKind::Directory {
             return Ok(false);
         }
-        let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
+        let permissions = self.switch_to_root(client).get_permissions(to_inode(node)).await;
         Ok(ignore_missing(permissions)?.is_some_and(|Permissions { mode, .. }| {
             mode & libc::S_ISUID as u16 != 0 || mode & EXECUTABLE_SETGID == EXECUTABLE_SETGID
         }))
@@ -163,15 +163,16 @@ impl MountState {
     /// kernel then has that group, and repeats any call other than `fchmod`.
     async fn check_kernel_group(
         &self,
-        caller: &Credentials,
+        client: &Client,
         thread: ThreadId,
         node: INodeNo,
     ) -> Result<(), Error> {
+        let caller = client.caller();
         let is_member = |gid| caller.uid == 0 || caller.gid == gid || caller.groups.contains(&gid);
         if is_member(self.update_node(node, |node| node.last_attributes.gid)?) {
             return Ok(());
         }
-        let permissions = self.get_root_client().get_permissions(to_inode(node)).await;
+        let permissions = self.switch_to_root(client).get_permissions(to_inode(node)).await;
         if ignore_missing(permissions)?.is_none_or(|permissions| !is_member(permissions.gid)) {
             return Ok(());
         }
@@ -260,13 +261,13 @@ impl MountState {
             client.removexattr(inode, name.clone()).await.map(drop)
         } else if status.has_fsuid(client.caller().uid)
             && thread.has_uid_map_of_mount().map_err(report_proc_error)?
-            && !self.has_set_id_bits(node).await?
+            && !self.has_set_id_bits(client, node).await?
         {
             // `CAP_SETFCAP` permits this removal on any file, and the service knows no capabilities. With
             // setuid or setgid, it may be the first step of a `chown(-1, -1)` that the service refuses.
-            self.get_root_client().removexattr(inode, name.clone()).await.map(drop)
+            self.switch_to_root(client).removexattr(inode, name.clone()).await.map(drop)
         } else {
-            self.get_xattr(&self.get_root_client(), node, name.clone()).await?;
+            self.get_xattr(&self.switch_to_root(client), node, name.clone()).await?;
             let changes = AttributeChanges::default();
             client
                 .execute(Operation::RemoveCapability {

@@ -198,7 +198,9 @@ impl MountState {
     ) -> Result<bool, Error> {
         let is_descendant =
             self.lock_tables().kernel.nodes.is_ancestor_of(to_node(source.inode), target.parent);
-        if is_descendant && !self.is_live_directory(to_inode(target.parent)).await? {
+        if is_descendant
+            && !self.is_live_directory(&self.get_root_client(), to_inode(target.parent)).await?
+        {
             self.lock_tables().kernel.repeat_rename(thread, source, target.parent);
             return Ok(false);
         }

@@ -123,7 +123,7 @@ impl MountState {
             let Some(file) = file else { continue };
             if flags.0 & libc::O_TRUNC != 0 {
                 let (client, inode) = (client.clone(), attributes.id);
-                self.check_truncation(to_node(inode)).await?;
+                self.check_truncation(&client, to_node(inode)).await?;
                 let setattr = async move {
                     let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
                     Ok(Some(to_saved_attributes(client.setattr(inode, changes).await?).value))

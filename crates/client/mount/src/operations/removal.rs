@@ -6,7 +6,9 @@
 
 use std::time::Instant;
 
-use flushline_client::{Child, Client, Errno, Error, FileKind, InodeId, Operation, Success};
+use flushline_client::{
+    Child, Client, Credentials, Errno, Error, FileKind, InodeId, Operation, Success,
+};
 use flushline_protocol::OperationKind;
 
 use crate::callers::threads::ThreadId;
@@ -23,7 +25,7 @@ impl MountState {
         location: Location,
     ) -> Result<(), Error> {
         let expected = self.lock_tables().kernel.take_locked_child(thread, &location);
-        let _guard = self.begin_unlink_of_child(thread, &location, expected).await?;
+        let _guard = self.begin_unlink_of_child(client, thread, &location, expected).await?;
         let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
         let node = to_node(expected.map_or(removed, |child| child.id));
         if expected.is_none() {
@@ -49,7 +51,7 @@ impl MountState {
                 return Ok(());
             }
             // Its move left the name absent at some instant of this call.
-            if self.is_live_directory(expected).await? {
+            if self.is_live_directory(client, expected).await? {
                 return Err(Errno::ENOENT.into());
             }
         }
@@ -94,7 +96,7 @@ impl MountState {
         }
         let _guard = match no_replace {
             true => None,
-            false => self.begin_unlink_of_child(thread, to, target).await?,
+            false => self.begin_unlink_of_child(client, thread, to, target).await?,
         };
         if let Some(Child { id: expected, kind: FileKind::Directory }) = target {
             let replace = Operation::ReplaceExpected {
@@ -107,8 +109,8 @@ impl MountState {
             if let Some(response) = ignore_missing(client.execute(replace).await)? {
                 return self.finish_move(thread, response.success, target).await;
             }
-            if self.is_live_directory(expected).await? {
-                self.get_root_client().lookup(parent, name).await?;
+            if self.is_live_directory(client, expected).await? {
+                self.switch_to_root(client).lookup(parent, name).await?;
                 return Ok(None);
             }
         }
@@ -119,6 +121,7 @@ impl MountState {
     /// `child` is what the kernel has locked at `location`, if that is known.
     async fn begin_unlink_of_child(
         &self,
+        client: &Client,
         thread: ThreadId,
         location: &Location,
         child: Option<Child>,
@@ -131,7 +134,7 @@ impl MountState {
             return Ok(None);
         }
         // The kernel's dentry is unknown, and differs from the entry only after another client's change.
-        let client = self.get_root_client();
+        let client = self.switch_to_root(client);
         let entry =
             ignore_missing(client.lookup(to_inode(location.parent), location.name.clone()).await)?;
         Ok(entry.and_then(to_file_node).map(|node| self.begin_unlink(thread, node)))
@@ -155,7 +158,8 @@ impl MountState {
         Ok(Some(moved))
     }
 
-    pub async fn is_live_directory(&self, id: InodeId) -> Result<bool, Error> {
-        Ok(ignore_missing(self.lookup_parent(id).await)?.is_some())
+    pub async fn is_live_directory(&self, client: &Client, id: InodeId) -> Result<bool, Error> {
+        let parent = client.with_caller(Credentials::default()).lookup_parent(id).await;
+        Ok(ignore_missing(parent)?.is_some())
     }
 }
