@@ -145,8 +145,9 @@ impl Repair<'_> {
                 let has_parent = leaders.read_attributes(parent)?.is_some();
                 has_parent.then_some(Correction::SetEntry { parent, name, child: None })
             }
-            Defect::Orphan(kind) => self.orphan_directory.map(|parent| {
+            Defect::Orphan(kind) => self.orphan_directory.map(|directory| {
                 let name = Name::new(id.to_string()).expect("a number is a valid name");
+                let parent = directory.find_stripe(&name);
                 Correction::SetEntry { parent, name, child: Some(Child { id, kind }) }
             }),
             Defect::LinkCount { expected, .. } => {
