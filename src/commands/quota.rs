@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use flushline_client::{
-    Client, Errno, Error, FileKind, FinalSymlink, InodeId, QuotaAmount, QuotaId, QuotaLimits,
-    QuotaStatus,
+    Client, Errno, Error, Failure, FileKind, FinalSymlink, InodeId, QuotaAmount, QuotaId,
+    QuotaLimits, QuotaStatus,
 };
 use flushline_protocol::{MAX_DIRECTORY_DEPTH, MAX_QUOTA_COUNT};
 use serde::Serialize;
@@ -196,16 +196,15 @@ impl Command {
                 wait_for_shards(client, quota).await
             }
             Self::Remove { subject } => {
-                let (quota, directory) = subject.resolve_required(client).await?;
+                let (quota, _) = subject.resolve_required(client).await?;
                 // The quota is removed last, so a command that was interrupted can be repeated.
                 let mut is_changed = false;
-                if let Some(id) = directory
+                if let QuotaId::Project(id) = quota
+                    && is_directory(client, id).await?
                     && (client.get_quota(quota).await?.is_some()
-                        || client.get_project(id).await? == directory)
+                        || client.get_project(id).await? == Some(id))
                 {
-                    let outer = client.get_project(client.lookup_parent(id).await?).await?;
-                    let result =
-                        client.assign_project(id, outer.filter(|_| id != InodeId::ROOT)).await;
+                    let result = client.release_project(id).await;
                     is_changed =
                         result.map_err(|error| explain_error(error, &ASSIGNMENT_HINTS))? > 0;
                 }
@@ -221,6 +220,17 @@ impl Command {
                 print_quotas(client, subject.resolve_quota(client).await?, json).await
             }
         }
+    }
+}
+
+/// The id of a project can be any number, and its directory may have been removed.
+async fn is_directory(client: &Client, id: InodeId) -> Result<bool, Error> {
+    match client.getattr(id).await {
+        Ok(attributes) => Ok(attributes.kind == FileKind::Directory && attributes.link_count > 0),
+        Err(Error::Errno(Errno::ENOENT | Errno::EINVAL) | Error::Failed(Failure::NoSuchShard)) => {
+            Ok(false)
+        }
+        Err(error) => Err(error),
     }
 }
 

@@ -8,9 +8,19 @@ use crate::{InodeId, LogPosition, ShardId, Term};
 pub const QUOTA_SHARD: ShardId = ShardId(0);
 /// The extended attribute that names the project of an inode, as 8 little-endian bytes.
 pub const PROJECT_XATTR: &[u8] = b"system.project";
+/// Follows those bytes while the entries of a directory get its project. No rename can move one of them then.
+pub const PROJECT_ASSIGNMENT_SUFFIX: &[u8] = b"?";
 pub const MAX_QUOTA_COUNT: usize = 16_384;
 /// The most quotas that one call lists or measures.
 pub const MAX_QUOTAS_PER_CALL: usize = 1024;
+
+/// Returns the project in a `value` of [`PROJECT_XATTR`], and whether [`PROJECT_ASSIGNMENT_SUFFIX`] follows it.
+pub fn decode_project_xattr(value: &[u8]) -> Option<(InodeId, bool)> {
+    let (number, suffix) = value.split_first_chunk()?;
+    let is_assigning = suffix == PROJECT_ASSIGNMENT_SUFFIX;
+    (is_assigning || suffix.is_empty())
+        .then(|| (InodeId(u64::from_le_bytes(*number)), is_assigning))
+}
 
 /// Whose inodes a quota counts.
 #[derive(

@@ -54,6 +54,7 @@ mod leases;
 mod operations;
 mod paths;
 mod placement;
+mod projects;
 mod quotas;
 mod resolution;
 mod scope;

@@ -4,14 +4,13 @@ use bytes::Bytes;
 use flushline_faults::Mutant;
 use flushline_protocol::{
     ACCESS_ACL_XATTR, ACL_FLAG, ACL_XATTRS, Attributes, DEFAULT_ACL_XATTR, Errno, FileKind, Inode,
-    InodeId, LockMode, MAX_COPIED_ACL_BYTES, MAX_XATTR_BYTES, Success,
+    InodeId, LockMode, MAX_COPIED_ACL_BYTES, MAX_XATTR_BYTES, PROJECT_XATTR, Success,
 };
 
 use crate::acl::Acl;
 use crate::context::{Context, StepResult, View};
 use crate::overflow::count_stored_xattr_bytes;
 use crate::permissions::{Caller, PERMISSION_MASK, SETGID, require};
-use crate::projects::{get_project, set_project};
 
 impl<V: View> Context<'_, V> {
     /// Sets the ACL `name`, or removes it if `value` is empty.
@@ -114,6 +113,7 @@ pub fn build_hidden_stripe(attributes: Attributes, directory: &Inode) -> Inode {
         let acls = ACL_XATTRS.iter().filter_map(|name| directory.xattrs.get_key_value(*name));
         stripe.xattrs.extend(acls.map(|(name, value)| (name.clone(), value.clone())));
     }
-    set_project(&mut stripe, get_project(directory));
+    let project = directory.xattrs.get_key_value(PROJECT_XATTR);
+    stripe.xattrs.extend(project.map(|(name, value)| (name.clone(), value.clone())));
     stripe
 }

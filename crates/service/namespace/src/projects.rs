@@ -1,7 +1,9 @@
 //! The project of an inode, which is an extended attribute in its own record.
 
 use bytes::Bytes;
-use flushline_protocol::{Errno, Inode, InodeId, LockMode, Object, PROJECT_XATTR};
+use flushline_protocol::{
+    Errno, Inode, InodeId, LockMode, Object, PROJECT_XATTR, decode_project_xattr,
+};
 
 use crate::context::{Context, StepResult, View};
 use crate::permissions::require;
@@ -17,7 +19,7 @@ pub fn may_have_project(value: &[u8]) -> bool {
 }
 
 pub fn decode_project(value: &[u8]) -> Option<InodeId> {
-    value.try_into().ok().map(u64::from_le_bytes).map(InodeId)
+    decode_project_xattr(value).map(|(project, _)| project)
 }
 
 pub fn get_project(inode: &Inode) -> Option<InodeId> {
@@ -51,6 +53,23 @@ impl<V: View> Context<'_, V> {
     fn read_project(&mut self, stripe: InodeId) -> StepResult<Option<InodeId>, V> {
         let value = self.read_object(Object::Inode(stripe), LockMode::Shared)?;
         Ok(find_stored_project(stripe, value.ok_or(Errno::ENOENT)?)?)
+    }
+
+    /// Like [`Self::find_project`], but fails with `EXDEV` while the entries of `stripe` get that project.
+    #[inline(always)]
+    pub fn find_assigned_project(&mut self, stripe: InodeId) -> StepResult<Option<InodeId>, V> {
+        if self.may_have_project { self.read_assigned_project(stripe) } else { Ok(None) }
+    }
+
+    #[cold]
+    fn read_assigned_project(&mut self, stripe: InodeId) -> StepResult<Option<InodeId>, V> {
+        let value = self.read_object(Object::Inode(stripe), LockMode::Shared)?;
+        let xattr = find_inline_xattr(stripe, value.ok_or(Errno::ENOENT)?, PROJECT_XATTR)?;
+        let Some((project, is_assigning)) = xattr.and_then(decode_project_xattr) else {
+            return Ok(None);
+        };
+        require(!is_assigning, Errno::EXDEV)?;
+        Ok(Some(project))
     }
 
     /// Fails with `EXDEV` unless `stripe` is in `project`.

@@ -23,7 +23,7 @@ impl<V: View> Context<'_, V> {
             return Ok(Success::Renamed { moved: source.id, replaced: None });
         }
 
-        let project = self.find_project(directory.id)?;
+        let project = self.find_assigned_project(directory.id)?;
         self.check_project(new_directory.id, project)?;
         let is_directory = source.kind == FileKind::Directory;
         let is_directory_move = is_directory && parent != new_parent;

@@ -6,8 +6,8 @@ use flushline_client_core::select_shard;
 use flushline_dataset::Owner;
 use flushline_protocol::{
     AttributeChanges, Attributes, Child, Errno, FileKind, FileTime, ImportedEntry, ImportedInode,
-    InodeId, Name, Operation, PROJECT_XATTR, QuotaId, QuotaLimits, ShardId, SizeReport, Success,
-    XattrMode,
+    InodeId, Name, Operation, PROJECT_ASSIGNMENT_SUFFIX, PROJECT_XATTR, QuotaId, QuotaLimits,
+    ShardId, SizeReport, Success, XattrMode,
 };
 use flushline_random::Random;
 
@@ -237,11 +237,17 @@ impl User {
 
 fn build_project_change(random: &mut Random, inode: InodeId) -> Operation {
     let name = PROJECT_XATTR.into();
-    let value = random.sample_choice(&PROJECTS).0.to_le_bytes();
+    let value =
+        [&random.sample_choice(&PROJECTS).0.to_le_bytes(), PROJECT_ASSIGNMENT_SUFFIX].concat();
     match random.sample_below(20) {
         0..5 => Operation::Removexattr { inode, name },
         choice => {
-            let value = value[..if choice == 5 { 7 } else { 8 }].to_vec().into();
+            let length = match choice {
+                5 => 7,
+                6..9 => 9,
+                _ => 8,
+            };
+            let value = value[..length].to_vec().into();
             Operation::Setxattr { inode, name, value, mode: XattrMode::CreateOrReplace }
         }
     }

@@ -158,7 +158,10 @@ impl Evaluation<'_> {
         }
         let mut inode = self.read_writable_xattr_inode(id, name)?;
         require_condition(value.len() <= MAX_XATTR_BYTES, E2BIG)?;
-        require_condition(name != PROJECT_XATTR || value.len() == size_of::<u64>(), EINVAL)?;
+        require_condition(
+            name != PROJECT_XATTR || super::projects::is_valid_project(value),
+            EINVAL,
+        )?;
         let previous = inode.xattrs.insert(name.clone(), value.clone());
         require_condition(mode != XattrMode::Create || previous.is_none(), EEXIST)?;
         require_condition(mode != XattrMode::Replace || previous.is_some(), ENODATA)?;

@@ -123,6 +123,7 @@ impl Evaluation<'_> {
         if target == Some(source) {
             return Ok(Success::Renamed { moved: source.id, replaced: None });
         }
+        self.check_assignment(directory.id)?;
         self.check_project(new_directory.id, self.find_project(directory.id)?)?;
         let is_directory_move = is_directory(source) && parent != new_parent;
         if is_directory_move {

@@ -8,8 +8,12 @@ use super::CompactInode;
 use super::evaluation::{Checked, Evaluation, require_condition};
 
 pub(super) fn get_project(inode: &Inode) -> Option<InodeId> {
-    let value = <[u8; 8]>::try_from(&**inode.xattrs.get(PROJECT_XATTR)?).ok()?;
-    Some(InodeId(u64::from_le_bytes(value)))
+    let value = inode.xattrs.get(PROJECT_XATTR).filter(|value| is_valid_project(value))?;
+    Some(InodeId(u64::from_le_bytes(*value.first_chunk()?)))
+}
+
+pub(super) fn is_valid_project(value: &[u8]) -> bool {
+    matches!(value.get(size_of::<u64>()..), Some(b"" | b"?"))
 }
 
 /// Returns the bytes that the attribute adds to the extended attributes of `inode`.
@@ -38,6 +42,14 @@ impl Evaluation<'_> {
     #[inline]
     pub fn find_project(&self, stripe: InodeId) -> Checked<Option<InodeId>> {
         Ok(self.get_state(stripe.shard())?.get_project(stripe))
+    }
+
+    /// Fails while the attribute of `stripe`, which the evaluation has read already, has its ninth byte.
+    pub fn check_assignment(&self, stripe: InodeId) -> Checked<()> {
+        let state = self.get_state(stripe.shard())?;
+        let inode = state.get_project(stripe).and_then(|_| state.get_inode(stripe));
+        let is_assigning = matches!(inode, Some(CompactInode::Extended(inode)) if inode.xattrs[PROJECT_XATTR].len() > size_of::<u64>());
+        require_condition(!is_assigning, EXDEV)
     }
 
     pub fn check_project(&self, stripe: InodeId, expected: Option<InodeId>) -> Checked<()> {

@@ -5,7 +5,6 @@ use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Succes
 
 use super::CallTime;
 use super::evaluation::{Checked, Evaluation};
-use super::projects::{get_project, set_project};
 use crate::request::HistoryVersion;
 
 pub(crate) fn is_stripe(id: InodeId) -> bool {
@@ -156,7 +155,8 @@ impl Evaluation<'_> {
         let acls =
             super::iterate_acls(&directory).map(|(name, value)| (name.clone(), value.clone()));
         let mut hidden = Inode { xattrs: acls.collect(), ..merged.into() };
-        set_project(&mut hidden, get_project(&directory));
+        let project = directory.xattrs.get_key_value(flushline_protocol::PROJECT_XATTR);
+        hidden.xattrs.extend(project.map(|(name, value)| (name.clone(), value.clone())));
         let mut directory = Some(Inode { symlink_target: Default::default(), ..directory });
         for id in merged.id.iter_stripes().take(if was_removed { 1 } else { usize::MAX }) {
             let own = self.get_state(id.shard())?.get_attributes(id).unwrap_or(merged);
