@@ -1,5 +1,4 @@
 # Bug: WRONG-99
-# Expected failure: create gave EDQUOT after the unlink of the user's only file had returned
 # Seconds: 20
 # Cores: 1
 """A user with a limit of one inode owns one file, whose name is on shard 2 and whose inode is on shard 1. The user

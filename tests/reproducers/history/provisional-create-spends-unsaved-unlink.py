@@ -1,5 +1,4 @@
 # Bug: WRONG-98
-# Expected failure: the create returned although it depends on another client's unsaved unlink
 # Seconds: 10
 # Cores: 1
 """A user with a limit of one inode owns /s1/old. The flushes of shard 1 stall. Client A unlinks the file; that is executed

@@ -296,6 +296,10 @@ pub enum Mutant {
     QuotaIgnoresPrepares,
     /// A call fails with `EDQUOT` by a usage that was measured before it arrived.
     QuotaUsesOldRemainder,
+    /// A call fails with `EDQUOT` by an inode that a decided transaction has removed.
+    RefusalIgnoresPreparedReduction,
+    /// A call gets a provisional reply although only another client's unsaved entry lets it pass a quota.
+    ProvisionalSpendsUnsavedQuota,
     /// A fence does not reject the sessions that the leader has in memory.
     CachedSessionEscapesFence,
     /// A session that the leader loads after a fence is not rejected.
@@ -394,6 +398,8 @@ impl Mutant {
                 | Self::FailoverForgetsAllowances
                 | Self::QuotaIgnoresPrepares
                 | Self::QuotaUsesOldRemainder
+                | Self::RefusalIgnoresPreparedReduction
+                | Self::ProvisionalSpendsUnsavedQuota
         )
     }
 
@@ -421,9 +427,11 @@ impl Mutant {
     pub fn violated_promise(self) -> Promise {
         match self {
             Self::EarlyChangelogEntry => Promise::Dependency,
-            Self::EarlyAllowance => Promise::Dependency,
+            Self::EarlyAllowance | Self::ProvisionalSpendsUnsavedQuota => Promise::Dependency,
             Self::FailoverForgetsAllowances | Self::QuotaIgnoresPrepares => Promise::Namespace,
-            Self::QuotaUsesOldRemainder => Promise::Linearizability,
+            Self::QuotaUsesOldRemainder | Self::RefusalIgnoresPreparedReduction => {
+                Promise::Linearizability
+            }
             Self::EarlyFileLockReply => Promise::Durability,
             Self::CachedSessionEscapesFence | Self::NewSessionEscapesFence => Promise::Barrier,
             Self::ChangelogOmitsPrepares

@@ -21,6 +21,8 @@ pub fn select_campaign(mutant: Mutant) -> Campaign {
         include_str!("../simulation-leases.toml")
     } else if mutant.needs_data_or_acl_calls() {
         include_str!("../simulation-data-and-acls.toml")
+    } else if mutant == Mutant::RefusalIgnoresPreparedReduction {
+        include_str!("../simulation-late-decisions.toml")
     } else if mutant.needs_quotas() {
         include_str!("../simulation-quotas.toml")
     } else if mutant.needs_fences() {

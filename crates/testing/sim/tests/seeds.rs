@@ -80,6 +80,13 @@ fn consumers_and_lock_holders_agree_with_the_model_under_faults() {
 }
 
 #[test]
+fn refusals_reflect_late_decisions() {
+    let campaign = read_campaign("simulation-late-decisions", &[]);
+    let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+}
+
+#[test]
 fn quotas_hold_under_faults() {
     let campaign = read_campaign("simulation-quotas", &[]);
     let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();

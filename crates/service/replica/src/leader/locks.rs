@@ -261,6 +261,17 @@ impl LockTable {
         self.owners.get(&task).is_some_and(|owner| owner.will_hold)
     }
 
+    /// Yields each inode that a prepared transaction may replace or delete, with the owner of its lock.
+    pub fn iter_written_inodes(&self) -> impl Iterator<Item = (TaskId, InodeId)> {
+        let holders = self.owners.iter().filter(|(_, owner)| owner.state == OwnerState::Holding);
+        holders.flat_map(|(&task, owner)| {
+            owner.locks.iter().filter_map(move |lock| match (lock.mode, &lock.object) {
+                (LockMode::Exclusive, &Object::Inode(id)) => Some((task, id)),
+                _ => None,
+            })
+        })
+    }
+
     pub fn is_holding(&self, task: TaskId) -> bool {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }

@@ -355,7 +355,11 @@ impl Leader {
     fn must_shed_waiter(&self, task: &RequestTask, wait: Wait) -> bool {
         self.scheduler.is_congested()
             && match wait {
-                LockRelease(_) | Wait::Completion(_) | Wait::Lease(_) | Wait::Allowance(_) => true,
+                LockRelease(_)
+                | Wait::Completion(_)
+                | Wait::Lease(_)
+                | Wait::Allowance(_)
+                | Wait::Resolution(_) => true,
                 // The fetch windows bound the transactions that have sent a message.
                 Wait::Message => {
                     task.request.call.operation.is_mutation()
@@ -444,15 +448,18 @@ impl Leader {
             Task::LoadTransactions { cursor } => {
                 let mut checker = self.as_peer_checker(context);
                 let result = checker.start_peer_checks().and_then(|()| checker.skip_ids_or_defer());
-                result
-                    .and_then(|()| self.as_participant(context).load_transactions(cursor))
-                    .map(|()| self.is_loaded = true)
+                result.and_then(|()| self.as_participant(context).load_transactions(cursor)).map(
+                    |()| {
+                        self.is_loaded = true;
+                        self.state.quotas.load_number = self.scheduler.allocate_id().1;
+                    },
+                )
             }
             Task::LoadLeases { cursor } => self.as_lease_manager(context).load_records(cursor),
             Task::Lease { attempt, run_count, .. } => {
                 self.as_lease_manager(context).run_request(attempt, run_count)
             }
-            Task::Quota(task) => self.as_quota_manager(context).run_task(task),
+            Task::Quota(task) => self.as_quota_manager(context).run_task(task_id, task),
             Task::SkipAbandonedIds => state.skip_abandoned_ids(context),
             Task::StorePeerLsn(from) => self.as_peer_checker(context).store_peer_lsn(*from),
             Task::FinishPeerCheck(peer, lsn) => {

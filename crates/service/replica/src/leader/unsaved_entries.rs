@@ -1,6 +1,6 @@
 //! Finds the unsaved entries that a result depends on.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 
 use flushline_consensus::Node;
@@ -8,6 +8,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     ClientId, Effect, FileKind, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, Operation,
+    QuotaAmount, QuotaId,
 };
 use flushline_store::Store;
 use rustc_hash::FxBuildHasher;
@@ -115,6 +116,22 @@ impl TimeChanges {
     }
 }
 
+/// How an entry can let a later call pass a quota.
+#[derive(Clone, Copy)]
+pub enum QuotaRelease {
+    Reduction(QuotaAmount),
+    /// The allowance or the limits change.
+    Allowance,
+}
+
+/// The unsaved releases of one quota.
+#[derive(Default)]
+struct QuotaReleases {
+    reductions: VecDeque<(Lsn, QuotaAmount)>,
+    reduction_sum: QuotaAmount,
+    last_allowance_lsn: Option<Lsn>,
+}
+
 /// What the store's unsaved versions do not tell about their entries. All lists are ordered by LSN.
 #[derive(Default)]
 pub struct UnsavedEntries {
@@ -122,6 +139,7 @@ pub struct UnsavedEntries {
     provisional_entries: VecDeque<(Lsn, ClientId)>,
     created_directories: VecDeque<(Lsn, InodeId)>,
     pub time_changes: TimeChanges,
+    quota_releases: BTreeMap<QuotaId, QuotaReleases>,
 }
 
 /// Yields the unsaved entries that have changed the object of `lock`, newest first. A commutative
@@ -165,11 +183,61 @@ impl UnsavedEntries {
         self.created_directories.push_back((lsn, directory));
     }
 
+    pub fn record_quota_release(&mut self, lsn: Lsn, quota: QuotaId, release: QuotaRelease) {
+        let releases = self.quota_releases.entry(quota).or_default();
+        match release {
+            QuotaRelease::Reduction(amount) => {
+                releases.reductions.push_back((lsn, amount));
+                releases.reduction_sum += amount;
+            }
+            QuotaRelease::Allowance => releases.last_allowance_lsn = Some(lsn),
+        }
+    }
+
     /// Forgets the entries that the store has applied.
     pub fn advance_frontier(&mut self, frontier: Lsn) {
         while self.provisional_entries.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
         while self.time_changes.0.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
         while self.created_directories.pop_front_if(|(lsn, _)| *lsn <= frontier).is_some() {}
+        if self.has_quota_releases() {
+            self.quota_releases.retain(|_, releases| {
+                while let Some((_, amount)) =
+                    releases.reductions.pop_front_if(|it| it.0 <= frontier)
+                {
+                    releases.reduction_sum = releases.reduction_sum.saturating_sub(amount);
+                }
+                releases.last_allowance_lsn.take_if(|lsn| *lsn <= frontier);
+                !releases.reductions.is_empty() || releases.last_allowance_lsn.is_some()
+            });
+        }
+    }
+
+    #[inline]
+    pub fn has_quota_releases(&self) -> bool {
+        !self.quota_releases.is_empty()
+    }
+
+    /// Whether a call of `client` would pass `quota` also if the unsaved entries that `client` does not
+    /// replay were lost. `fits_with` tells whether it passes with that much more usage.
+    pub fn is_quota_independent(
+        &self,
+        client: ClientId,
+        quota: QuotaId,
+        fits_with: impl Fn(QuotaAmount) -> bool,
+    ) -> bool {
+        let Some(releases) = self.quota_releases.get(&quota) else { return true };
+        let sum_foreign_reductions = || {
+            let foreign =
+                releases.reductions.iter().filter(|it| !self.is_replayed_by(it.0, client));
+            foreign.map(|&(_, amount)| amount).sum()
+        };
+        releases.last_allowance_lsn.is_none()
+            && (fits_with(releases.reduction_sum) || fits_with(sum_foreign_reductions()))
+    }
+
+    #[inline]
+    fn is_replayed_by(&self, lsn: Lsn, client: ClientId) -> bool {
+        self.provisional_entries.binary_search(&(lsn, client)).is_ok()
     }
 
     /// Whether the entry at `lsn` is unsaved and creates `directory`.
@@ -185,8 +253,7 @@ impl UnsavedEntries {
         client: ClientId,
         locks: &[Lock],
     ) -> Option<IndependenceProof> {
-        let entries = &self.provisional_entries;
-        let is_replayed = |lsn| entries.binary_search(&(lsn, client)).is_ok();
+        let is_replayed = |lsn| self.is_replayed_by(lsn, client);
         let is_independent = locks.iter().all(|lock| iter_changes(store, lock).all(is_replayed));
         (is_independent || Mutant::EarlyLockRelease.is_active()).then_some(IndependenceProof(()))
     }

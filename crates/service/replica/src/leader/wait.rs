@@ -53,6 +53,8 @@ pub enum Wait {
     FileLockChange(InodeId),
     /// The allowance of the given quota changes, or a demand for it is answered.
     Allowance(flushline_protocol::QuotaId),
+    /// The transaction whose locks the given task holds is resolved. The waiter needs none of those locks.
+    Resolution(TaskId),
 }
 
 /// Why a task did not finish.

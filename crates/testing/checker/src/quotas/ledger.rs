@@ -33,6 +33,18 @@ pub(super) struct Change {
     pub save_time: Timestamp,
     /// When its call returned, or `save_time` if that is later or the return is not known yet.
     pub return_time: Timestamp,
+    /// Every call that begins later must observe it. A transaction's call can return before `save_time`.
+    pub visible_time: Timestamp,
+    /// When its call got a provisional reply for this entry.
+    pub provisional_time: Option<Timestamp>,
+}
+
+impl Change {
+    /// Whether a raise is exempt from a limit that came into force at `start`.
+    pub fn is_excess(&self, start: Timestamp, uncertainty: Duration) -> bool {
+        self.is_replay
+            || self.invoked <= start + uncertainty && start <= self.return_time + uncertainty
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -193,6 +205,10 @@ impl Ledger {
                 earliest_time,
                 save_time: entry.time,
                 return_time: acknowledgement.map_or(entry.time, |(time, _)| time.max(entry.time)),
+                visible_time: acknowledgement.map_or(entry.time, |(time, _)| time.min(entry.time)),
+                provisional_time: (request.provisional.as_ref())
+                    .filter(|it| it.position == entry.position)
+                    .map(|it| it.time),
             });
         }
     }

@@ -26,6 +26,17 @@ fn get_limit(limits: Option<QuotaLimits>, index: usize) -> Option<i128> {
     limits.and_then(|limits| [limits.inodes, limits.bytes][index]).map(i128::from)
 }
 
+/// Yields each limit of one of the [`Amounts`], with the times between which it was in force.
+fn iter_limits_in_force(
+    revisions: &[Revision],
+    index: usize,
+) -> impl Iterator<Item = (i128, Timestamp, Timestamp)> {
+    revisions.iter().enumerate().filter_map(move |(revision_index, revision)| {
+        let end = revisions[revision_index + 1..].iter().map(|later| later.invoked).min();
+        Some((get_limit(revision.limits, index)?, revision.settled?, end.unwrap_or(END_OF_TIME)))
+    })
+}
+
 /// One of the [`Amounts`] of one quota on all shards.
 struct Usage<'a> {
     initial: i128,
@@ -44,11 +55,11 @@ impl<'a> Usage<'a> {
         }
     }
 
-    /// Returns the raises that may have executed by each time, and the reductions that were saved by each.
+    /// Returns the raises that may have executed by each time, and the reductions that were visible by each.
     fn build_upper_bound(&self) -> [CumulativeSum; 2] {
         let (raises, reductions): (Vec<_>, Vec<_>) = self.changes.iter().partition(|it| it.0 > 0);
         let raises = raises.into_iter().map(|&(amount, change)| (change.earliest_time, amount));
-        let reductions = reductions.into_iter().map(|&(amount, it)| (it.save_time, amount));
+        let reductions = reductions.into_iter().map(|&(amount, it)| (it.visible_time, amount));
         [CumulativeSum::new(self.initial, raises), CumulativeSum::new(0, reductions)]
     }
 }
@@ -91,6 +102,7 @@ pub(crate) fn check_quotas(
         for index in 0..AMOUNT_NAMES.len() {
             let usage = Usage::new(ledgers, quota, index);
             upper_bounds.insert((quota, index), usage.build_upper_bound());
+            checker.check_provisional_raises((quota, index), revisions, &usage);
             checker.check_bound((quota, index), revisions, usage);
         }
     }
@@ -111,21 +123,14 @@ impl QuotaChecker<'_> {
             true => (change.save_time + uncertainty, true),
             false => (change.earliest_time, false),
         });
-        for (revision_index, revision) in revisions.iter().enumerate() {
-            let Some((limit, start)) = get_limit(revision.limits, index).zip(revision.settled)
-            else {
-                continue;
-            };
-            let end = revisions[revision_index + 1..].iter().map(|later| later.invoked).min();
+        for (limit, start, end) in iter_limits_in_force(revisions, index) {
             let mut used = usage.initial;
             for &(amount, change) in &usage.changes {
-                if amount > 0 && change.save_time + uncertainty >= end.unwrap_or(END_OF_TIME) {
+                if amount > 0 && change.save_time + uncertainty >= end {
                     break;
                 }
                 let is_earlier = change.invoked <= start + uncertainty;
-                let is_excess =
-                    change.is_replay || is_earlier && start <= change.return_time + uncertainty;
-                if amount > 0 && is_excess {
+                if amount > 0 && change.is_excess(start, uncertainty) {
                     continue;
                 }
                 used += amount;
@@ -143,6 +148,63 @@ impl QuotaChecker<'_> {
                         Step::new(change.save_time, actor, text),
                         &format!("although its limit is {limit}"),
                         [Step::new(start, Actor::Shard(QUOTA_SHARD), enforcement)],
+                    );
+                }
+            }
+        }
+    }
+
+    /// A provisional raise must fit without the reductions of other clients that were unsaved at its reply.
+    fn check_provisional_raises(
+        &mut self,
+        (quota, index): (QuotaId, usize),
+        revisions: &[Revision],
+        usage: &Usage,
+    ) {
+        let uncertainty = self.clock_uncertainty;
+        let (mut raises, mut client_reductions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for &(amount, change) in &usage.changes {
+            if amount < 0 {
+                let key = (change.request.client, change.shard);
+                client_reductions.entry(key).or_default().push((amount, change));
+            } else if let Some(time) =
+                change.provisional_time.filter(|&time| time + uncertainty < change.save_time)
+            {
+                raises.push((amount, change, time));
+            }
+        }
+        for (limit, start, end) in
+            iter_limits_in_force(revisions, index).filter(|_| !raises.is_empty())
+        {
+            let saved = usage.changes.iter().filter_map(|&(amount, change)| match amount > 0 {
+                true if change.is_excess(start, uncertainty) => None,
+                true => Some((change.save_time + 2 * uncertainty, amount)),
+                false => Some((change.save_time, amount)),
+            });
+            let saved = CumulativeSum::new(usage.initial, saved);
+            for &(amount, change, time) in &raises {
+                let cut = time + uncertainty + Duration::from_nanos(1);
+                if change.invoked <= start + uncertainty || cut >= end {
+                    continue;
+                }
+                // They are in the order of the shard's log.
+                let own = client_reductions
+                    .get(&(change.request.client, change.shard))
+                    .map_or(&[][..], |it| it);
+                let own = own[..own.partition_point(|it| it.1.lsn < change.lsn)].iter().rev();
+                let own_sum: i128 = own.take_while(|it| it.1.save_time >= cut).map(|it| it.0).sum();
+                let used = saved.get_sum_before(cut) + own_sum + amount;
+                if used > limit {
+                    let (name, request) = (AMOUNT_NAMES[index], change.request);
+                    let text = format!(
+                        "replies provisionally to {request}, with which {quota} has at least {used} {name}"
+                    );
+                    self.findings.report_step(
+                        Rule::EarlyProvisionalReply,
+                        change.shard,
+                        Step::new(time, Actor::Shard(change.shard), text),
+                        &format!("although only unsaved entries of other clients keep it within its limit of {limit}"),
+                        [],
                     );
                 }
             }

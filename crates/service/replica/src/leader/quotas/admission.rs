@@ -5,14 +5,18 @@
 
 use flushline_faults::Mutant;
 use flushline_namespace::Execution;
-use flushline_namespace::quotas::{Charges, InodeUsage, list_charges};
+use flushline_namespace::key::Key;
+use flushline_namespace::quotas::{Allowance, Charges, InodeUsage, list_charges};
 use flushline_protocol::{
-    Effect, Errno, Fact, Object, Proposal, QuotaAmount, QuotaId, ReplyMode, Request, ShardId, codec,
+    ClientId, Effect, Errno, Fact, InodeId, Object, Proposal, QuotaAmount, QuotaId, ReplyMode,
+    Request, ShardId, codec,
 };
+use flushline_store::Store;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::QuotaManager;
+use crate::leader::executed_records::read_value;
 use crate::leader::state::evaluation::evaluate_call;
 use crate::leader::state::quotas::{Quotas, list_local_charges, read_account};
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
@@ -30,6 +34,12 @@ struct QuotaVote {
 fn list_raises(charges: Charges) -> Raises {
     let raises = charges.iter().map(|it| (it.quota, it.added.saturating_sub(it.removed)));
     raises.filter(|(_, raise)| *raise != QuotaAmount::ZERO).collect()
+}
+
+/// Returns the allowance that `raise` needs. A usage that it does not raise may be above its limit.
+fn compute_needed(allowance: Allowance, usage: QuotaAmount, raise: QuotaAmount) -> QuotaAmount {
+    let raise = allowance.limits.select_limited(raise);
+    raise.combine_with(usage, |raise, usage| if raise > 0 { usage + raise } else { 0 })
 }
 
 fn decode_vote(fact: &Fact) -> Option<(ShardId, QuotaVote)> {
@@ -149,13 +159,8 @@ impl QuotaManager<'_> {
         for &(quota, raise) in raises {
             let account = read_account(self.context.node.store_mut(), accounting, quota)?;
             let Some(allowance) = account.allowance else { continue };
-            // A usage that the call does not raise may be above its limit.
-            let needed = (allowance.limits.select_limited(raise)).combine_with(
-                self.add_reservations(quota, account.usage),
-                |raise, usage| {
-                    if raise > 0 { usage + raise } else { 0 }
-                },
-            );
+            let needed =
+                compute_needed(allowance, self.add_reservations(quota, account.usage), raise);
             if accounting.first_uncounted.is_some() && needed != QuotaAmount::ZERO {
                 return Err(Stop::Wait(Wait::Tick));
             } else if needed.fits_in(allowance.amount) {
@@ -166,6 +171,7 @@ impl QuotaManager<'_> {
                 (task_id.1 < number || Mutant::QuotaUsesOldRemainder.is_active())
                     && !needed.fits_in(left)
             }) {
+                self.wait_for_prepared_reductions(task_id, quota)?;
                 return Ok(true);
             }
             shortfalls.push((quota, account.usage, allowance, needed));
@@ -175,6 +181,68 @@ impl QuotaManager<'_> {
             self.send_demand(quota, usage, allowance, needed);
         }
         Err(Stop::Wait(Wait::Allowance(first_quota)))
+    }
+
+    /// Waits for the transactions that were prepared before the task arrived, and write an inode that `is_relevant`.
+    /// Their calls may have returned. An undecided one is wounded, like any that blocks a task.
+    pub(super) fn wait_for_prepares(
+        &mut self,
+        task_id: TaskId,
+        is_relevant: impl Fn(&mut Store, InodeId) -> bool,
+    ) -> TaskResult {
+        let (store, end) =
+            (self.context.node.store_mut(), task_id.1.max(self.state.quotas.load_number));
+        let mut inodes = self.scheduler.locks.iter_written_inodes();
+        match inodes.find(|&(holder, id)| holder.1 < end && is_relevant(store, id)) {
+            Some((holder, _)) => Err(Stop::Wait(Wait::Resolution(holder))),
+            None => Ok(()),
+        }
+    }
+
+    /// Like [`Self::wait_for_prepares`], for those that may lower the usage of `quota` on this shard.
+    pub(super) fn wait_for_prepared_reductions(
+        &mut self,
+        task_id: TaskId,
+        quota: QuotaId,
+    ) -> TaskResult {
+        if Mutant::RefusalIgnoresPreparedReduction.is_active() {
+            return Ok(());
+        }
+        // After a cache miss it waits too, because a small cache may never have all these inodes at once.
+        self.wait_for_prepares(task_id, |store, id| match read_value(store, &Key::for_inode(id)) {
+            Ok(None) => false,
+            Ok(Some(value)) => InodeUsage::decode(id, value).is_ok_and(|usage| {
+                usage.is_some_and(|it| it.iter_quotas().any(|other| other == quota))
+            }),
+            Err(_) => true,
+        })
+    }
+
+    /// Whether the admitted `effects` would be admitted without the unsaved entries that `client` does not replay.
+    #[inline]
+    pub fn is_admission_independent(
+        &mut self,
+        client: ClientId,
+        effects: &[Effect],
+    ) -> TaskResult<bool> {
+        if !self.state.unsaved_entries.has_quota_releases()
+            || Mutant::ProvisionalSpendsUnsavedQuota.is_active()
+        {
+            return Ok(true);
+        }
+        for (quota, raise) in list_raises(list_local_charges(self.context, effects, |_| true)?) {
+            let account = self.find_account(quota)?;
+            let usage = self.add_reservations(quota, account.usage);
+            let fits_with = |reductions| {
+                account.allowance.is_none_or(|it| {
+                    compute_needed(it, usage + reductions, raise).fits_in(it.amount)
+                })
+            };
+            if !self.state.unsaved_entries.is_quota_independent(client, quota, fits_with) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(super) fn add_reservations(&self, quota: QuotaId, usage: QuotaAmount) -> QuotaAmount {

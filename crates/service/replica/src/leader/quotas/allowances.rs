@@ -12,7 +12,8 @@ use super::QuotaManager;
 use crate::gate::Message;
 use crate::leader::exchanges::Exchange;
 use crate::leader::state::quotas::read_account;
-use crate::leader::wait::{Stop, TaskResult, Wait};
+use crate::leader::unsaved_entries::QuotaRelease;
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 /// A recall waits this long after a grant, so that the calls which demanded it run first.
 const MIN_ALLOWANCE_AGE: Duration = Duration::from_millis(5);
@@ -56,7 +57,7 @@ impl QuotaManager<'_> {
         })
     }
 
-    pub(super) fn handle_grant(&mut self, grant: &QuotaGrant) -> TaskResult {
+    pub(super) fn handle_grant(&mut self, task_id: TaskId, grant: &QuotaGrant) -> TaskResult {
         let QuotaGrant { quota, revision, version, .. } = *grant;
         let old = self.find_account(quota)?.allowance;
         let empty = |limits| Allowance { revision, limits, version, amount: QuotaAmount::ZERO };
@@ -100,6 +101,18 @@ impl QuotaManager<'_> {
                     negotiation.deferred_recall = Some(*grant);
                     return Ok(());
                 }
+                if negotiation.recall_task.is_some_and(|(other_ticket, other)| {
+                    other_ticket == ticket && self.scheduler.is_parked(other) && other != task_id
+                }) {
+                    return Ok(());
+                }
+                negotiation.recall_task = Some((ticket, task_id));
+                // A quota starts without limits. If it is the first, the prepares have reserved nothing.
+                match new.map(|it| it.limits == QuotaLimits::default()) {
+                    Some(true) => self.wait_for_prepares(task_id, |_, _| true)?,
+                    Some(false) => self.wait_for_prepared_reductions(task_id, quota)?,
+                    None => {}
+                }
                 let usage = self.find_account(quota)?.usage;
                 let returned = new.map(|it| Allowance { amount: QuotaAmount::ZERO, ..it });
                 self.write_allowance(quota, returned)?;
@@ -138,7 +151,7 @@ impl QuotaManager<'_> {
         Ok(())
     }
 
-    fn find_account(&mut self, quota: QuotaId) -> TaskResult<Account> {
+    pub(super) fn find_account(&mut self, quota: QuotaId) -> TaskResult<Account> {
         let store = self.context.node.store_mut();
         match self.state.quotas.read_accounting(store)? {
             Some(accounting) => read_account(store, accounting, quota),
@@ -160,6 +173,7 @@ impl QuotaManager<'_> {
             first_uncounted: Some(InodeId(0)),
         });
         draft.write_account(quota, &Account { epoch: accounting.epoch, allowance, ..account });
+        draft.quota_releases.push((quota, QuotaRelease::Allowance));
         if account.allowance.is_some() != allowance.is_some() {
             accounting.quota_count += u32::from(allowance.is_some());
             accounting.quota_count -= u32::from(allowance.is_none());

@@ -7,6 +7,7 @@
 //! - Within one version a shard's allowance never grows, and reports are ordered by their positions. So a late or
 //!   repeated message never makes the quota shard reserve too little.
 //! - A message to another shard waits until the state that it describes is saved.
+//! - A usage that justifies a refusal reflects every transaction that was decided before the refused call began.
 
 mod admission;
 mod allowances;
@@ -23,7 +24,7 @@ use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::{QuotaTask, Task};
 use crate::leader::state::ExecutedState;
-use crate::leader::wait::{Stop, TaskResult, Wait};
+use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 pub struct QuotaManager<'a> {
     pub context: &'a mut ReplicaContext,
@@ -33,13 +34,13 @@ pub struct QuotaManager<'a> {
 }
 
 impl QuotaManager<'_> {
-    pub fn run_task(&mut self, task: &QuotaTask) -> TaskResult {
+    pub fn run_task(&mut self, task_id: TaskId, task: &QuotaTask) -> TaskResult {
         // Its current disks may come back, so the shard changes nothing until the rollback is accepted.
         if self.state.rollback_detector.find_rollback().is_some() {
             return Err(Stop::Wait(Wait::PeerCheck));
         }
         match task {
-            QuotaTask::Message(_, QuotaMessage::Grant(grant)) => self.handle_grant(grant),
+            QuotaTask::Message(_, QuotaMessage::Grant(grant)) => self.handle_grant(task_id, grant),
             QuotaTask::Message(from, QuotaMessage::Report(report)) => {
                 self.handle_report(*from, report)
             }

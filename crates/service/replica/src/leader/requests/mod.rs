@@ -339,7 +339,10 @@ impl RequestExecutor<'_> {
         self.as_lease_manager().recall_for_effects(task_id, Some(&attempt.request), effects)?;
         let provisional = match (&attempt.request.mode, &execution) {
             // No read waits for a mutation without effects, although its replay could have some.
-            (ReplyMode::Provisional { .. }, Some(execution)) if !execution.effects.is_empty() => {
+            (ReplyMode::Provisional { .. }, Some(execution))
+                if !effects.is_empty()
+                    && self.as_quota_manager().is_admission_independent(id.client, effects)? =>
+            {
                 execution.to_provisional(&attempt.request.call.operation)
             }
             _ => None,

@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::deleted_inodes::DeletedRecord;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::read_value;
-use crate::leader::unsaved_entries::ObjectHash;
+use crate::leader::unsaved_entries::{ObjectHash, QuotaRelease};
 use crate::leader::wait::{Stop, TaskResult};
 
 #[derive(Default)]
@@ -24,6 +24,7 @@ pub struct DraftEntry {
     pub replaying_client: Option<ClientId>,
     /// See [`flushline_protocol::EntryLabel::decode_with_error`].
     pub(super) resource_error: Option<Errno>,
+    pub quota_releases: Vec<(flushline_protocol::QuotaId, QuotaRelease)>,
     pub(super) batch: WriteBatchBuilder,
     pub(super) label: Vec<u8>,
     pub(super) created_directories: Vec<InodeId>,

@@ -140,6 +140,9 @@ impl ExecutedState {
         for directory in draft.created_directories.drain(..) {
             self.unsaved_entries.record_created_directory(position.lsn, directory);
         }
+        for (quota, release) in draft.quota_releases.drain(..) {
+            self.unsaved_entries.record_quota_release(position.lsn, quota, release);
+        }
         if let Some(client) = draft.replaying_client {
             self.unsaved_entries.record_provisional_entry(position.lsn, client);
         }

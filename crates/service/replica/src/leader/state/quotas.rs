@@ -18,13 +18,16 @@ use flushline_store::Store;
 use super::draft::DraftEntry;
 use crate::context::ReplicaContext;
 use crate::leader::executed_records::{read_record, read_value};
-use crate::leader::wait::TaskResult;
+use crate::leader::unsaved_entries::QuotaRelease;
+use crate::leader::wait::{TaskId, TaskResult};
 
 #[derive(Default)]
 pub struct Quotas {
     /// `None` until the record is read.
     pub accounting: Cell<Option<Accounting>>,
     pub is_counting: bool,
+    /// Exceeds the task numbers of the prepares that earlier leaders have left.
+    pub load_number: u64,
     /// The raises of the prepared transactions.
     pub reservations: BTreeMap<QuotaId, QuotaAmount>,
     pub negotiations: BTreeMap<QuotaId, Negotiation>,
@@ -44,6 +47,8 @@ pub struct Negotiation {
     pub grant_time: Option<Timestamp>,
     /// It is answered once the shard has counted its inodes.
     pub deferred_recall: Option<QuotaGrant>,
+    /// The latest recall, and the task that answers it. Repetitions do not wait beside that task.
+    pub recall_task: Option<(QuotaTicket, TaskId)>,
 }
 
 /// One quota on the quota shard. `definition` and `shares` equal their records.
@@ -162,6 +167,10 @@ impl Quotas {
             // `discard-damage` can remove an account.
             account.usage = (account.usage + charge.added).saturating_sub(charge.removed);
             draft.write_account(charge.quota, &account);
+            let reduction = charge.removed.saturating_sub(charge.added);
+            if account.allowance.is_some() && reduction != QuotaAmount::ZERO {
+                draft.quota_releases.push((charge.quota, QuotaRelease::Reduction(reduction)));
+            }
         }
         Ok(())
     }

@@ -486,6 +486,7 @@ impl Participant<'_> {
         // gate holds back its reply or vote.
         self.scheduler.locks.release(prepared.task);
         self.scheduler.wake_waiters(Wait::LockRelease(prepared.task));
+        self.scheduler.wake_waiters(Wait::Resolution(prepared.task));
         for next_shard in list_next_shards(&prepared.proposal) {
             self.exchanges.end_exchange(Exchange::Vote(transaction, next_shard));
         }

@@ -114,7 +114,9 @@ impl Participant<'_> {
     }
 
     fn needs_wound(&self, prepared: &PreparedTransaction) -> bool {
-        let mut waiters = self.scheduler.iter_waiters(Wait::LockRelease(prepared.task)).peekable();
+        let waits = [Wait::LockRelease(prepared.task), Wait::Resolution(prepared.task)];
+        let mut waiters =
+            waits.into_iter().flat_map(|it| self.scheduler.iter_waiters(it)).peekable();
         // Time changes share their locks. A task waits for one holder, so their wounds would follow in turn.
         if waiters.peek().is_none() && find_time_change(&prepared.proposal.request).is_none() {
             return false;
