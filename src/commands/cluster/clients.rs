@@ -35,8 +35,8 @@ pub enum Command {
     },
     /// Revoke the credential of a client machine, and release its open files and locks
     ///
-    /// Once this returns, no call of that machine succeeds. If a shard has no leader, the others are fenced, and
-    /// the command fails after --timeout; repeat it then.
+    /// Once this returns, no call of that machine succeeds. With a data directory, that takes 13 s. If a shard has
+    /// no leader, the others are fenced, and the command fails after --timeout; repeat it then.
     Fence {
         #[arg(value_parser = parse_name)]
         name: Name,
@@ -80,7 +80,8 @@ impl Command {
             Self::Fence { name } => {
                 registry.fence_node(&name)?;
                 // The node answers reads from its cache until its leases expire.
-                std::thread::sleep(LEADER_LEASE_DURATION);
+                let delay = deployment.get_revocation_delay(timeout);
+                std::thread::sleep(delay.max(LEADER_LEASE_DURATION));
                 Ok(format!("client {name} is fenced"))
             }
             Self::Clients { json } => format_clients(&registry.list_nodes()?, json),

@@ -35,6 +35,8 @@ pub enum Command {
     },
     /// Reject a client id permanently, and release its reply records, open files and locks
     ///
+    /// With a data directory it takes 13 s, until a mount must have stopped writing under those locks.
+    ///
     /// This does not fence a machine: a mount continues under a new id. To lock a machine out,
     /// give it a credential of its own with `cluster add-client`, and revoke that with `cluster fence`.
     Evict {
@@ -126,6 +128,7 @@ impl Command {
             Self::Resume { accept_data_loss } => resume_shards(operator, accept_data_loss)?,
             Self::Evict { client } => {
                 operator.evict_client(ClientId(client))?;
+                std::thread::sleep(operator.deployment.get_revocation_delay(operator.timeout));
                 format!("client {client} is evicted")
             }
             Self::AcceptRollback { shard, .. } => {

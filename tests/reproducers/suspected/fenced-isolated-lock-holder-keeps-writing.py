@@ -1,5 +1,4 @@
 # Bug: LOSS-73
-# Expected failure: the fenced holder has overwritten the data of the new holder: True
 # Seconds: 40
 # Cores: 1
 """A node holds an exclusive `flock`, and loses its link to the servers, but not to the data directory. The operator

@@ -1,5 +1,4 @@
 # Bug: LOSS-75
-# Expected failure: the evicted holder has overwritten the data of the new holder: True
 # Seconds: 230
 # Cores: 2
 """Mount A holds an exclusive `flock`, and is paused for 215 s. Meanwhile a job of 16,500 clients with open files is

@@ -1,5 +1,4 @@
 # Bug: LOSS-75
-# Expected failure: both mounts write under an exclusive lock: True
 # Seconds: 25
 # Cores: 1
 """Mount A holds an exclusive `flock`. `cluster resume --accept-data-loss` loses that lock, and mount B takes it.

@@ -5,15 +5,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_client_core::AUTOMATIC_ID;
 use flushline_protocol::{
-    Attributes, Errno, FileKind, InodeId, LAYOUT_XATTR, Name, Operation, ReportedSize, SizeReport,
-    Success,
+    Attributes, DATA_DIRECTORY_PREFIX, Errno, FileKind, InodeId, LAYOUT_XATTR, Name, Operation,
+    ReportedSize, SizeReport, Success,
 };
 
 use crate::operations::execute_typed;
 use crate::{Client, Error, Mutation, Result};
-
-/// With the id of a mount's data directory, it is both the layout of its files and the name of its consumer.
-pub const DATA_DIRECTORY_PREFIX: &str = "data-directory-";
 
 /// Files whose data is elsewhere.
 impl Client {

@@ -1,7 +1,8 @@
 //! Advisory locks on files. `docs/spec/file-locks.md` specifies them.
 
 use flushline_protocol::{
-    Durability, Errno, FileLock, HeldFileLock, InodeId, LockRange, Operation, Sequence, Success,
+    Durability, Era, Errno, FileLock, HeldFileLock, InodeId, LockFamily, LockRange, Operation,
+    Sequence, Success,
 };
 
 use crate::operations::execute_typed;
@@ -17,6 +18,7 @@ pub struct LockHandle {
     tester: LockTester,
     /// An earlier call may still execute, and release a lock that is taken after it.
     has_unknown_outcome: bool,
+    era: Era,
 }
 
 /// Finds the locks that conflict with those that one handle asks for, without borrowing that handle.
@@ -35,7 +37,7 @@ impl Client {
         let file = client.open_with_handle(inode, 0).await?.value;
         let handle = file.get_handle().expect("the open was logged");
         let tester = LockTester { handle, ..client.create_lock_tester(inode) };
-        Ok(LockHandle { file, tester, has_unknown_outcome: false })
+        Ok(LockHandle { file, tester, has_unknown_outcome: false, era: Era::default() })
     }
 
     /// Returns a tester for an owner that has no locks on `inode`.
@@ -53,6 +55,22 @@ impl LockTester {
         self.client.session_id()
     }
 
+    /// A handle of the session that has opened the file.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Fails with `EBADF` if the shard no longer has the handle, whose locks must all be of `family`. It is a
+    /// mutation without an effect.
+    pub async fn check_handle(&self, family: LockFamily) -> Result<()> {
+        let range = LockRange::for_whole_file(match family {
+            LockFamily::Record => LockFamily::Flock,
+            LockFamily::Flock => LockFamily::Record,
+        });
+        let operation = Operation::UnlockFile { inode: self.inode, handle: self.handle, range };
+        self.client.execute(operation).await.map(drop)
+    }
+
     /// Returns a lock of another handle that conflicts with `lock`. With `waits`, it first waits for about a
     /// second until there is none.
     pub async fn find_conflict(&self, lock: FileLock, waits: bool) -> Result<Option<HeldFileLock>> {
@@ -65,6 +83,11 @@ impl LockTester {
 impl LockHandle {
     pub fn tester(&self) -> &LockTester {
         &self.tester
+    }
+
+    /// The era of the shard at the last successful call. A later era may lack the handle's locks.
+    pub fn era(&self) -> Era {
+        self.era
     }
 
     /// Whether [`Self::try_lock`] fails with `ENOLCK` because of an earlier call.
@@ -118,6 +141,7 @@ impl LockHandle {
         {
             self.has_unknown_outcome = had_unknown_outcome;
         }
-        result.map(drop)
+        self.era = result?.position.term.era();
+        Ok(())
     }
 }

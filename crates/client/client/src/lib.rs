@@ -64,7 +64,6 @@ mod tree_removal;
 pub use acls::AclKind;
 pub use changelog::ChangelogReader;
 pub use client::{Client, to_file_time};
-pub use data::DATA_DIRECTORY_PREFIX;
 pub use default_stripes::DEFAULT_STRIPES_XATTR;
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};
@@ -76,6 +75,7 @@ pub use flushline_client_core::{
     Config, Failure, LeasePolicy, Response, UnsavedOperation, WatchEvent,
 };
 pub use flushline_namespace::{Acl, AclEntry, AclTag};
+pub use flushline_protocol::DATA_DIRECTORY_PREFIX;
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DATA_BLOCK_BYTES, DirectoryEntry, Durability,
     Errno, FileKind, FileTime, InodeId, JobTag, LAYOUT_XATTR, MAX_STRIPE_COUNT, Name, Notice,

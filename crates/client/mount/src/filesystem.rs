@@ -22,6 +22,7 @@ use fuser::{
     ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence,
     WriteFlags, XattrFlags,
 };
+use futures_util::future::{OptionFuture, join};
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
@@ -32,7 +33,7 @@ use crate::convert::{
     to_saved_attributes,
 };
 use crate::data::split_io_error;
-use crate::file_locks::LockRequest;
+use crate::file_locks::{LockRequest, Release};
 use crate::internal::aliases::{PROBE_FILE, get_internal_attributes};
 use crate::internal::move_locks::HeldLock;
 use crate::operations::open::to_access_mask;
@@ -44,6 +45,8 @@ use crate::state::{MountState, ignore_missing};
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO;
 /// The kernel counts a timeout from the arrival of a reply, which may be after the end of the mount's lease.
 const KERNEL_CACHE_TIMEOUT: Duration = Duration::ZERO;
+/// Read-ahead, writeback and every RELEASE share this limit, and those for a stopped shard must not use it up.
+const MAX_BACKGROUND_REQUESTS: u16 = 4096;
 /// Only for the free inode count of statfs.
 const ESTIMATED_BYTES_PER_INODE: u64 = 128;
 
@@ -68,6 +71,9 @@ impl Filesystem {
             .build()?;
         let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
         runtime.spawn(state.clone().keep_files_open());
+        if state.get_data_directory().is_some() {
+            runtime.spawn(state.clone().confirm_node_periodically());
+        }
         if let Some(directory) = state.get_data_directory().cloned()
             && !state.get_root_client().access().is_read_only
         {
@@ -202,6 +208,7 @@ impl fuser::Filesystem for Filesystem {
             // Since Linux 6.6, a descriptor that appends can then have a shared mapping.
             _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         }
+        _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         // Since Linux 5.11, a truncation then says whether its caller lacks `CAP_FSETID`.
         _ = config.add_capabilities(InitFlags::FUSE_HANDLE_KILLPRIV_V2);
         config
@@ -605,14 +612,16 @@ impl fuser::Filesystem for Filesystem {
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        if !self.state.has_unreported_writes(node) {
-            return self.state.spawn_flush(node, owner, reply);
+        let release = self.state.begin_process_release(node, owner);
+        if release.is_none() && !self.state.has_unreported_writes(node) {
+            return reply.ok();
         }
         let state = self.state.clone();
         let task = async move {
-            // A close releases its locks even if it fails.
-            let result = state.report_before_close(node, handle).await;
-            let release_result = state.release_process_locks(node, owner).await;
+            let release = OptionFuture::from(release.map(Release::wait_for_result));
+            let (result, release_result) =
+                join(state.report_before_close(node, handle), release).await;
+            let release_result = release_result.unwrap_or(Ok(()));
             result.map(|()| release_result)
         };
         self.state.spawn_data_request(request, reply, task, crate::file_locks::send_result);
@@ -820,7 +829,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn getlk(
         &self,
-        _: &Request,
+        request: &Request,
         node: INodeNo,
         file: FileHandle,
         owner: LockOwner,
@@ -830,8 +839,8 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyLock,
     ) {
         let range = LockRange { family: LockFamily::Record, first, last };
-        let request = LockRequest { node, file, owner, range, lock_type, pid: 0, may_wait: false };
-        self.state.spawn_lock_test(request, reply);
+        let lock = LockRequest { node, file, owner, range, lock_type, pid: 0, may_wait: false };
+        self.state.spawn_lock_test(request, lock, reply);
     }
 
     fn setlk(
@@ -849,7 +858,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let range = LockRange { family: LockFamily::Record, first, last };
         let lock = LockRequest { node, file, owner, range, lock_type, pid, may_wait };
-        self.state.spawn_lock_request(request.request_id(), lock, reply);
+        self.state.spawn_lock_request(request, lock, reply);
     }
 
     fn flock(
@@ -865,6 +874,6 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let range = LockRange::for_whole_file(LockFamily::Flock);
         let lock = LockRequest { node, file, owner, range, lock_type, pid, may_wait };
-        self.state.spawn_lock_request(request.request_id(), lock, reply);
+        self.state.spawn_lock_request(request, lock, reply);
     }
 }

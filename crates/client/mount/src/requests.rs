@@ -185,6 +185,7 @@ impl MountState {
         let get_request = || self.lock_tables().requests.get(&id).cloned();
         while let Some(PendingRequest { thread, task, .. }) = get_request() {
             if thread.read_status().is_ok_and(|status| status.has_fatal_signal()) {
+                self.abandon_object_change(id);
                 return task.abort();
             }
             tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;

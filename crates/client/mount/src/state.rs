@@ -78,6 +78,7 @@ impl MountState {
         runtime: runtime::Handle,
     ) -> Self {
         let (job, has_root_squash) = (client.job().clone(), client.access().has_root_squash);
+        let file_locks = FileLocks::new(&client);
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
             options,
@@ -87,7 +88,7 @@ impl MountState {
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
             job,
             data_calls: DataCalls::default(),
-            file_locks: FileLocks::default(),
+            file_locks,
             client,
             has_root_squash,
             is_fenced: AtomicBool::new(false),

@@ -5,7 +5,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use flushline_protocol::{AdminReply, AdminRequest, CURSOR_SHARD, ClientId, ShardId};
+use flushline_protocol::{
+    AdminReply, AdminRequest, CURSOR_SHARD, ClientId, Name, REVOCATION_DELAY, ShardId,
+    is_data_consumer,
+};
 use flushline_transport::read_running_clock;
 
 use super::Deployment;
@@ -13,6 +16,8 @@ use crate::AgentError;
 use crate::message::BRIEF_TIMEOUT;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A shard looks for locks to release twice a second.
+const RECLAIM_DURATION: Duration = Duration::from_secs(1);
 
 impl Deployment {
     /// Repeats on `added_shards` the evictions of any one earlier shard. `timeout` limits each request.
@@ -46,15 +51,33 @@ impl Deployment {
         added_shards: Range<u16>,
         timeout: Duration,
     ) -> Result<(), AgentError> {
-        let add_consumers = |shard: u16, names| {
-            self.call_any_leader(shard..shard + 1, &AdminRequest::AddConsumers(names), timeout)
-        };
-        match add_consumers(CURSOR_SHARD.0, Vec::new())? {
-            AdminReply::Consumers(names) if names.is_empty() => Ok(()),
-            AdminReply::Consumers(names) => added_shards
+        match self.add_consumers(CURSOR_SHARD.0, Vec::new(), timeout)? {
+            names if names.is_empty() => Ok(()),
+            names => added_shards
                 .into_iter()
-                .try_for_each(|shard| add_consumers(shard, names.clone()).map(drop)),
+                .try_for_each(|shard| self.add_consumers(shard, names.clone(), timeout).map(drop)),
+        }
+    }
+
+    /// Returns all consumers of `shard`.
+    fn add_consumers(
+        &self,
+        shard: u16,
+        names: Vec<Name>,
+        timeout: Duration,
+    ) -> Result<Vec<Name>, AgentError> {
+        match self.call_any_leader(shard..shard + 1, &AdminRequest::AddConsumers(names), timeout)? {
+            AdminReply::Consumers(names) => Ok(names),
             _ => Err(AgentError::Failed("AddConsumers got a reply of another kind".into())),
+        }
+    }
+
+    /// Returns how long a mount may go on using the data directory after every shard has evicted or fenced it, and
+    /// until the shards have released its locks. Without an answer within `timeout`, it assumes a data directory.
+    pub fn get_revocation_delay(&self, timeout: Duration) -> Duration {
+        match self.add_consumers(CURSOR_SHARD.0, Vec::new(), timeout) {
+            Ok(names) if !names.iter().any(is_data_consumer) => Duration::ZERO,
+            _ => REVOCATION_DELAY + RECLAIM_DURATION,
         }
     }
 

@@ -273,6 +273,8 @@ impl Leader {
             }
         }
         if context.now >= self.cleanup_deadline {
+            self.state.sessions.advance_clock(context.now, context.now - self.cleanup_deadline);
+            self.state.revocations.advance_clock(CLEANUP_INTERVAL);
             self.cleanup_deadline = context.now + CLEANUP_INTERVAL;
             self.state.access_counts.halve_counts();
             self.state.cleanup_lsns =

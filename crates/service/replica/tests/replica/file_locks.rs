@@ -108,3 +108,56 @@ fn invalid_calls_and_too_many_locks_fail() {
     assert_eq!(call(2, build_lock_call(3, 3)), DONE);
     assert_eq!(call(1, build_lock_call(7, 7)), DONE);
 }
+
+/// Client 1 has a lock, and the cluster has a data directory.
+fn start_cluster_with_data_directory() -> Cluster {
+    let mut cluster = start_cluster();
+    let consumer = Name::new(format!("{DATA_DIRECTORY_PREFIX}1")).unwrap();
+    cluster.call_admin(0, AdminRequest::AddConsumers(vec![consumer])).unwrap();
+    assert_eq!(cluster.call(build_request(1, 2, build_lock_call(0, 9))), [DONE]);
+    cluster
+}
+
+/// LOSS-73
+#[test]
+fn evicted_client_keeps_its_lock_for_the_revocation_delay_of_one_leader() {
+    let mut cluster = start_cluster_with_data_directory();
+    let (second, conflict) = (Duration::from_secs(1), Ok(Outcome::Failed(Errno::EAGAIN)));
+    cluster.call_admin(0, AdminRequest::EvictClient(ClientId(1))).unwrap();
+    cluster.run_for(REVOCATION_DELAY - 2 * second);
+    assert_eq!(
+        cluster.call(build_request(2, 2, build_lock_call(0, 9))),
+        std::slice::from_ref(&conflict)
+    );
+    cluster.restart_shard(0);
+    cluster.run_for(second);
+    cluster.inject_fault(0, ServerFault::JumpClock(10 * REVOCATION_DELAY));
+    // Refused requests do not extend the delay.
+    for sequence in 3..12 {
+        cluster.run_for(second);
+        let unlock = build_request(1, sequence, build_unlock_call(0, 9));
+        assert_eq!(cluster.call(unlock), [Err(Refusal::Evicted)]);
+    }
+    assert_eq!(cluster.call(build_request(2, 3, build_lock_call(0, 9))), [conflict]);
+    cluster.run_for(3 * second);
+    assert_eq!(cluster.call(build_request(2, 4, build_lock_call(0, 9))), [DONE]);
+}
+
+/// LOSS-75
+#[test]
+fn new_era_delays_locks_until_one_leader_has_served_for_the_revocation_delay() {
+    let mut cluster = start_cluster_with_data_directory();
+    cluster.call_admin(0, AdminRequest::StartEra { after: Era(0) });
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.get_status(0).log.term.era(), Era(1));
+    cluster.restart_shard(0);
+    let request = build_request(2, 2, build_lock_call(20, 29));
+    for _ in 0..MAX_UNCONFIRMED_DURATION.as_secs() {
+        cluster.send_request(request.clone());
+        assert!(cluster.run_for(Duration::from_secs(1)).iter().all(Result::is_err));
+    }
+    cluster.send_request(request);
+    assert!(cluster.run_for(Duration::from_secs(3)).contains(&DONE));
+    cluster.restart_shard(0);
+    assert_eq!(cluster.call(build_request(2, 3, build_lock_call(30, 39))), [DONE]);
+}

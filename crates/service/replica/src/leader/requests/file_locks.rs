@@ -20,6 +20,7 @@ use crate::gate::Reply;
 use crate::leader::executed_records::{read_record, read_value, scan_prefix};
 use crate::leader::rules::requests::refuse_request;
 use crate::leader::state::file_locks::{LOCKING_HANDLE, build_bucket_key, build_handle_key};
+use crate::leader::state::revocations::{EraDelay, build_era_key};
 use crate::leader::wait::{Stop, TaskId, TaskResult, Wait};
 
 impl RequestExecutor<'_> {
@@ -36,6 +37,13 @@ impl RequestExecutor<'_> {
             Operation::UnlockFile { inode, handle, range } => (inode, handle, range, None),
             _ => return self.run_lock_test(task_id, attempt, validity),
         };
+        let era_delay = match lock {
+            Some(_) => self.state.revocations.read_era_delay(self.context)?,
+            None => EraDelay::None,
+        };
+        if matches!(era_delay, EraDelay::Pending) {
+            return self.wait_for_lock_change(attempt, inode);
+        }
         let (owner, store) = (RequestId { sequence: handle, ..id }, self.context.node.store_mut());
         let mut result = match validity {
             Ok(()) => plan_bucket(store, inode, owner, range, lock)?,
@@ -50,8 +58,20 @@ impl RequestExecutor<'_> {
             draft.write_file_locks(inode, id.client, locks);
             draft.put(&build_handle_key(inode, id.client, handle), &LOCKING_HANDLE);
         }
+        if let EraDelay::Elapsed(era) = era_delay {
+            draft.put(&build_era_key(), &era);
+        }
         self.append_result(attempt, draft, result.map(drop));
         Ok(())
+    }
+
+    /// The request also runs again after each cleanup.
+    fn wait_for_lock_change(&mut self, attempt: &Attempt, inode: InodeId) -> TaskResult {
+        if self.scheduler.is_congested() {
+            return refuse_request(self.context, attempt, Refusal::Overloaded);
+        }
+        self.state.file_lock_waits.add_waiter(inode);
+        Err(Stop::Wait(Wait::FileLockChange(inode)))
     }
 
     fn run_lock_test(
@@ -72,11 +92,7 @@ impl RequestExecutor<'_> {
             && conflict.is_some()
             && age_ms < MAX_LOCK_WAIT.as_millis() as u64
         {
-            if self.scheduler.is_congested() {
-                return refuse_request(self.context, attempt, Refusal::Overloaded);
-            }
-            self.state.file_lock_waits.add_waiter(inode);
-            return Err(Stop::Wait(Wait::FileLockChange(inode)));
+            return self.wait_for_lock_change(attempt, inode);
         }
         let outcome = &Outcome::from(validity.map(|()| Success::LockConflict(conflict)));
         let position = *self.context.node.executed_position();

@@ -91,11 +91,13 @@ impl Evictor<'_> {
         let prefix = Key::new(Table::Handle);
         for _ in 0..MAX_RECLAIM_STEPS.get() {
             let mut next_handle = None;
-            scan_prefix(self.context.node.store_mut(), &prefix, cursor, |key, _| {
-                next_handle = Some(decode_handle(key)?);
+            scan_prefix(self.context.node.store_mut(), &prefix, cursor, |key, value| {
+                next_handle = Some((decode_handle(key)?, !value.is_empty()));
                 Ok(ControlFlow::Break(()))
             })?;
-            let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
+            let Some(((client, inode, sequence), may_have_locks)) = next_handle else {
+                return Ok(());
+            };
             let is_pin = (client, sequence) == (PIN_CLIENT, Sequence(0));
             if is_pin || self.evict_if_silent(client)? {
                 let inode_prefix = prefix.clone().with_integer(client.0).with_integer(inode.0);
@@ -103,6 +105,7 @@ impl Evictor<'_> {
                 // The holder may wait for an outage, so the handle is left to a later sweep.
                 if self.scheduler.locks.has_overdue_holder(&lock)
                     || is_pin && self.state.leases.needs_pin(inode)
+                    || !is_pin && may_have_locks && self.must_keep_locks(client)?
                 {
                     *cursor = inode_prefix.with_integer(sequence.0).into_successor();
                     continue;
@@ -123,11 +126,17 @@ impl Evictor<'_> {
         let session = self.state.load_session(self.context, client)?;
         session.has_owned_handles = true;
         let is_due =
-            session.is_rejected() || self.context.now - session.active_at >= SESSION_TIMEOUT;
+            session.is_rejected() || self.state.sessions.measure_silence(client) >= SESSION_TIMEOUT;
         if is_due {
             self.state.evict_client(self.context, client, Cause::Timeout)?;
         }
         Ok(is_due)
+    }
+
+    /// Requires that `client` is evicted.
+    fn must_keep_locks(&mut self, client: ClientId) -> TaskResult<bool> {
+        let silence = self.state.sessions.measure_silence(client);
+        self.state.revocations.must_keep_locks(self.context, client, silence)
     }
 
     /// Closes the handle on `inode` that the request `opener` created.

@@ -12,6 +12,7 @@ mod indexed_queue;
 mod path_versions;
 pub mod quotas;
 mod rename_turns;
+pub mod revocations;
 pub mod rollback;
 pub mod sessions;
 mod watches;
@@ -49,6 +50,7 @@ pub struct ExecutedState {
     pub unsaved_entries: UnsavedEntries,
     pub path_versions: PathVersions,
     pub quotas: quotas::Quotas,
+    pub revocations: revocations::Revocations,
     pub sessions: Sessions,
     pub stripes: Stripes,
     pub watches: Watches,

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
@@ -43,6 +44,8 @@ const MAX_SLOT_DELAY_MS: u64 = 5000;
 const MAX_SLOT_RESERVE_PERCENT: u64 = 70;
 /// With more reserve per session than this, other records fill it, and a refusal would never end.
 const RESERVE_BYTES_PER_SESSION: u64 = 256;
+/// A longer delay of a cleanup is a jump of the clock or a stall of the leader, and no silence of its clients.
+const MAX_CLEANUP_DELAY: Duration = Duration::from_millis(250);
 /// A request rarely acknowledges more.
 const MAX_PREFETCHED_REPLIES: usize = 3;
 
@@ -348,6 +351,8 @@ pub struct Sessions {
     /// Unlike a `HashMap`, it gives the address of a session without loading that.
     loaded: HashTable<(ClientId, Session)>,
     loading: FxHashMap<ClientId, SessionLoad>,
+    /// Silence is measured up to this time, because the clock may have jumped since.
+    cleanup_time: Timestamp,
 }
 
 #[inline]
@@ -421,6 +426,21 @@ impl Sessions {
         if let Some(session) = self.find_cached_mut(client) {
             session.active_at = now;
         }
+    }
+
+    /// Call it at each cleanup, which was due `delay` before `now`.
+    pub fn advance_clock(&mut self, now: Timestamp, delay: Duration) {
+        self.cleanup_time = now;
+        if delay > MAX_CLEANUP_DELAY {
+            for (_, session) in &mut self.loaded {
+                session.active_at = now.min(session.active_at + delay);
+            }
+        }
+    }
+
+    /// Requires that the session of `client` is loaded.
+    pub fn measure_silence(&mut self, client: ClientId) -> Duration {
+        self.cleanup_time - self.get_loaded(client).active_at
     }
 
     pub fn mark_fenced(&mut self, node: ClientNodeId) {
