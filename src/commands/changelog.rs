@@ -127,7 +127,8 @@ impl Command {
 }
 
 async fn print_status(client: &Client) -> anyhow::Result<()> {
-    let shards = (0..client.shard_count()).map(|shard| client.get_changelog_status(ShardId(shard)));
+    let shards = (0..client.fetch_shard_count().await?)
+        .map(|shard| client.get_changelog_status(ShardId(shard)));
     let statuses = try_join_all(shards).await?;
     let consumers = statuses.iter().flat_map(|status| &status.consumers).map(|(name, _)| name);
     let consumers = BTreeSet::from_iter(consumers);

@@ -1,5 +1,4 @@
 # Bug: LOSS-86
-# Expected failure: the unread create has neither a record nor a gap: True
 # Seconds: 10
 # Cores: 1
 """`changelog unregister` fails while shard 2 is down, and the consumer stays listed. It registers again at its start.

@@ -1,5 +1,4 @@
 # Bug: LOSS-86
-# Expected failure: a change of shard 1 has neither a record nor a gap: True
 # Seconds: 10
 # Cores: 1
 """After `cluster restore` and a create on shard 1, a consumer repeats `changelog register`, as it may at each start.

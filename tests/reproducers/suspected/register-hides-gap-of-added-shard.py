@@ -1,5 +1,4 @@
 # Bug: LOSS-86
-# Expected failure: the create has neither a record nor a gap: True
 # Race: the first `register` must come between the copy of the consumers and the opening of the shard
 # Seconds: 25
 # Cores: 1

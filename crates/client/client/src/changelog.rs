@@ -1,6 +1,6 @@
 //! Consumers of the changelog. `docs/spec/changelog.md` specifies what they read.
 
-use flushline_client_core::{ChangelogMerger, ChangelogRecord};
+use flushline_client_core::{ChangelogMerger, ChangelogRecord, Failure};
 use flushline_protocol::{
     CURSOR_SHARD, ChangelogCursor, ChangelogPage, ChangelogPosition, ChangelogStatus, Durability,
     Errno, Name, Operation, OperationKind, ShardCursor, ShardId, Success,
@@ -8,6 +8,7 @@ use flushline_protocol::{
 use futures_util::future::try_join_all;
 
 use crate::operations::execute_typed;
+use crate::scope::to_preparation_error;
 use crate::{Client, Error, Result};
 
 /// Reads the changelog of all shards for one consumer. Only one should exist for it at a time.
@@ -15,7 +16,7 @@ pub struct ChangelogReader {
     client: Client,
     consumer: Name,
     merger: ChangelogMerger,
-    /// Whether the last call of [`Self::read_record`] has returned `None`.
+    /// Whether the last call of [`Self::read_record`] has returned `None`, or there was none.
     is_pass_finished: bool,
     /// What this reader has acknowledged on each shard.
     acknowledged: ChangelogCursor,
@@ -31,20 +32,29 @@ impl Client {
     /// `ENOSPC` if there are [`MAX_CONSUMER_COUNT`](flushline_protocol::MAX_CONSUMER_COUNT) others.
     pub async fn register_consumer(&self, consumer: &Name) -> Result<()> {
         let client = self.with_mutation_scope();
-        let register = |shard| {
-            let consumer = consumer.clone();
-            client.execute_saved(Operation::RegisterConsumer { shard, consumer, has_gap: false })
+        let register = |shard, has_gap| {
+            client.execute_saved(Operation::RegisterConsumer {
+                shard,
+                consumer: consumer.clone(),
+                has_gap,
+            })
         };
+        // An earlier registration may have returned, so that a shard which lacks the consumer has missed changes. That
+        // is excluded only if the consumer is new, and the shard was open before anybody could register it.
+        let earlier_count = client.fetch_shard_count().await.map_err(to_preparation_error)?;
+        let status =
+            client.get_changelog_status(CURSOR_SHARD).await.map_err(to_preparation_error)?;
+        let is_new = status.consumers.iter().all(|(name, _)| name != consumer);
         // `cluster add-shards` copies the consumers of the first shard.
-        register(CURSOR_SHARD).await?;
-        let mut registered_count = 1;
-        while let shards = (registered_count..self.shard_count())
-            && !shards.is_empty()
-        {
-            registered_count = shards.end;
-            try_join_all(shards.map(ShardId).map(register)).await?;
-        }
-        Ok(())
+        register(CURSOR_SHARD, false).await?;
+        let register_elsewhere = async {
+            let shards = 1..client.fetch_shard_count().await?;
+            try_join_all(
+                shards.map(|shard| register(ShardId(shard), !is_new || shard >= earlier_count)),
+            )
+            .await
+        };
+        register_elsewhere.await.map(drop).map_err(to_partial_error)
     }
 
     /// Releases the records that only `consumer` has not acknowledged.
@@ -57,16 +67,16 @@ impl Client {
             client
                 .execute_saved(Operation::UnregisterConsumer { shard, consumer: consumer.clone() })
         };
-        let unregister_elsewhere = || {
-            let shards = (1..self.shard_count()).map(ShardId);
-            try_join_all(shards.map(|shard| ignore_absence(unregister(shard))))
+        let unregister_elsewhere = async || {
+            let shards = (1..client.fetch_shard_count().await?).map(ShardId);
+            try_join_all(shards.map(|shard| ignore_absence(unregister(shard)))).await
         };
-        client.get_changelog_status(CURSOR_SHARD).await?;
-        unregister_elsewhere().await?;
+        client.get_changelog_status(CURSOR_SHARD).await.map_err(to_preparation_error)?;
+        unregister_elsewhere().await.map_err(to_partial_error)?;
         // After an interruption up to here, the consumer is still listed.
-        let result = unregister(CURSOR_SHARD).await;
+        let result = unregister(CURSOR_SHARD).await.map_err(to_partial_error);
         // `cluster add-shards` may have copied it meanwhile.
-        unregister_elsewhere().await?;
+        unregister_elsewhere().await.map_err(to_partial_error)?;
         result
     }
 
@@ -86,7 +96,7 @@ impl Client {
             client: self.leave_scope(),
             consumer,
             merger: ChangelogMerger::new(stored.cursor),
-            is_pass_finished: false,
+            is_pass_finished: true,
             acknowledged: ChangelogCursor::default(),
             has_unacknowledged_record: false,
         })
@@ -162,6 +172,16 @@ impl Client {
     }
 }
 
+/// Converts the error of a call that may have changed other shards, and so must not claim that it had no effect.
+fn to_partial_error(error: Error) -> Error {
+    match error {
+        Error::Failed(Failure::QueueFull | Failure::Contended | Failure::Unavailable) => {
+            Error::Failed(Failure::TimedOut)
+        }
+        error => error,
+    }
+}
+
 async fn ignore_absence(call: impl Future<Output = Result<()>>) -> Result<()> {
     match call.await {
         Err(Error::Errno(Errno::ENOENT)) => Ok(()),
@@ -183,8 +203,10 @@ impl ChangelogReader {
     /// Like [`Self::read_record`], but the cursor stays before the record. The next call of either returns it
     /// again, without waiting.
     pub async fn peek_record(&mut self) -> Result<Option<&ChangelogRecord>> {
-        if std::mem::take(&mut self.is_pass_finished) {
+        if self.is_pass_finished {
+            self.merger.add_shards(self.client.fetch_shard_count().await?);
             self.merger.start_pass();
+            self.is_pass_finished = false;
         }
         while self.merger.peek_record().is_none() {
             self.merger.add_shards(self.client.shard_count());

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use flushline_client_core::{Config, PathCache, Response};
+use flushline_client_core::{Config, Failure, PathCache, Response};
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, JobTag, MAX_GROUP_COUNT, MAX_IMPORT_BYTES,
     MAX_IMPORT_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, NodeAccess,
-    Operation,
+    Operation, ShardId,
 };
 use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::oneshot;
@@ -180,6 +180,19 @@ impl Client {
     /// The shards that this client knows to be open. The count grows when shards are added.
     pub fn shard_count(&self) -> u16 {
         self.session.io_thread.shard_count()
+    }
+
+    /// Like [`Self::shard_count`], but includes every shard that was open when the call began.
+    pub async fn fetch_shard_count(&self) -> Result<u16> {
+        let mut shard_count = self.shard_count();
+        loop {
+            // The core fails this only after it has fetched a new map.
+            match self.execute(Operation::Statfs { shard: ShardId(shard_count) }).await {
+                Err(Error::Failed(Failure::NoSuchShard)) => return Ok(shard_count),
+                result => result?,
+            };
+            shard_count = self.shard_count().max(shard_count + 1);
+        }
     }
 
     /// Requests inode ids of every shard in the background. Without this, the first create on a

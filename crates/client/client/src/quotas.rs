@@ -50,14 +50,14 @@ impl Client {
     /// Returns the usage of each of `quotas`, which need not have limits, summed over all shards. Returns `None` if the
     /// cluster has no quota, or if a shard is still counting its inodes.
     pub async fn get_quota_usage(&self, quotas: &[QuotaId]) -> Result<Option<Vec<QuotaAmount>>> {
-        let mut usages = Vec::new();
+        let (mut usages, shard_count) = (Vec::new(), self.fetch_shard_count().await?);
         for quotas in quotas.chunks(MAX_QUOTAS_PER_CALL) {
             let read_shard = async |shard| -> Result<_> {
                 let operation = Operation::GetQuotaUsage { shard, quotas: quotas.to_vec() };
                 Ok(execute_typed!(self, operation, Success::QuotaUsage(usages) => usages).value)
             };
             let mut sums = vec![QuotaAmount::ZERO; quotas.len()];
-            for parts in try_join_all((0..self.shard_count()).map(ShardId).map(read_shard)).await? {
+            for parts in try_join_all((0..shard_count).map(ShardId).map(read_shard)).await? {
                 let Some(parts) = parts else { return Ok(None) };
                 sums.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
             }
