@@ -246,6 +246,12 @@ pub fn encode_counters(next_number: u64, inode_count: u64) -> [(Key, Vec<u8>); 2
         .map(|(table, counter)| (Key::new(table), codec::encode(&counter)))
 }
 
+/// Returns the record that follows the counters of an added shard, and makes its first leader skip a random number
+/// of ids. A history that the cluster has abandoned may have added that shard too.
+pub fn encode_initial_skip() -> (Key, Vec<u8>) {
+    (Key::new(Table::GrantEra), codec::encode(&flushline_protocol::Era(u64::MAX)))
+}
+
 /// Decodes a counter, which the bulk load has created.
 pub fn decode_counter(value: Option<&[u8]>) -> Result<u64, MalformedRecord> {
     Ok(codec::decode(value.ok_or(MalformedRecord)?)?)

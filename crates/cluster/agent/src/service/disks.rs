@@ -14,7 +14,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use flushline_control::{DiskDisposal, select_disk_disposal};
 use flushline_device::{BlockDevice, FileDevice, IoCommand};
-use flushline_namespace::value::{encode_counters, encode_record};
+use flushline_namespace::value::{encode_counters, encode_initial_skip, encode_record};
 use flushline_protocol::{
     Attributes, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
 };
@@ -361,7 +361,8 @@ fn write_empty_namespace(
         }
     }
     let next_number = config.get_first_inode_number().max(inode_count + 1);
-    for (key, value) in encode_counters(next_number, inode_count) {
+    let initial_skip = (shard.0 >= config.cluster.shards).then(encode_initial_skip);
+    for (key, value) in encode_counters(next_number, inode_count).into_iter().chain(initial_skip) {
         loader.add_record(&key, &value)?;
     }
     Ok(loader.finish().map(drop)?)

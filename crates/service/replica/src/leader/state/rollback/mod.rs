@@ -304,10 +304,10 @@ impl ExecutedState {
         }
     }
 
-    /// Returns the current era, unless a leader has served in it.
+    /// Returns the current era, unless a leader has served in it. Era 0 is new only for an added shard.
     fn find_new_era(&self, context: &mut ReplicaContext) -> TaskResult<Option<Era>> {
         let (era, key) = (context.node.term().era(), Key::new(Table::GrantEra));
-        let is_new = era > Era(0) && read_record(context.node.store_mut(), &key)? != Some(era);
+        let is_new = read_record(context.node.store_mut(), &key)?.unwrap_or(Era(0)) != era;
         Ok(is_new.then_some(era))
     }
 
