@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -315,5 +316,67 @@ fn asynchronous_writes_that_meet_inside_a_sector_stay_in_flight() {
         [("wait-first", 0), ("flush-first", 1)].into_iter().filter(|_| has_prerequisites())
     {
         run_test(&text, &[("INTERFACE", "aio"), ("ORDER", order)], code);
+    }
+}
+
+/// VERDICT-60. The check fails on whatever a real reboot would have changed.
+#[test]
+fn check_runs_in_a_new_boot() {
+    let text = r#"filesystem = "raw"
+        size_mib = 1
+        workload = '''
+            touch /run/$NAME /dev/shm/$NAME && ipcmk -M 4096 >&2 && printf a | dd of=disk || exit
+            echo $(cat /proc/sys/kernel/random/boot_id) $(date +%s)'''
+        check = '''
+            [ ! -e /run/$NAME -a ! -e /dev/shm/$NAME -a $(wc -l < /proc/sysvipc/shm) = 1 ] || exit
+            [ $(stat -f -c %T /proc/sys/kernel/random/boot_id) = proc ] || exit
+            read id time < "$FLUSHLINE_ACKNOWLEDGED" || exit 0
+            [ $id != $(cat /proc/sys/kernel/random/boot_id) ] || exit
+            [ $(grep btime /proc/stat | cut -d ' ' -f 2) -gt $time ]'''"#;
+    if has_prerequisites() {
+        // The tester's own files stay visible even below a directory that each boot replaces.
+        for directory in ["/tmp", "/dev/shm"] {
+            run_test(text, &[("NAME", "flushline-boot-marker"), ("TMPDIR", directory)], 0);
+        }
+    }
+}
+
+/// VERDICT-60. The program trusts unsynced data within one boot. In the second case, its check does
+/// not work in a user namespace. The user gets a private `/dev/fuse`.
+#[test]
+fn without_root_a_check_gets_a_new_boot_id_or_its_failure_is_no_violation() {
+    let text = r#"filesystem = "raw"
+        size_mib = 1
+        workload = "printf a | dd of=disk; cat /proc/sys/kernel/random/boot_id"
+        check = '''[ -z "$NEEDS_ALL_UIDS" ] || [ $(stat -c %u /) = 0 ] || exit
+            ! grep -qFf /proc/sys/kernel/random/boot_id "$FLUSHLINE_ACKNOWLEDGED" || grep -q a disk'''"#;
+    let script = "mount -t tmpfs tmpfs devices && mknod -m 666 devices/fuse c 10 229 && \
+        mount --bind devices/fuse /dev/fuse && touch flushline && mount --bind $0 flushline && \
+        exec setpriv --reuid nobody --regid nogroup --clear-groups ./flushline crash-test test.toml";
+    for (value, expected_code) in [("", 0), ("yes", 3)].into_iter().filter(|_| has_prerequisites())
+    {
+        let directory = TempDir::new().unwrap();
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o777)).unwrap();
+        fs::create_dir(directory.path().join("devices")).unwrap();
+        fs::write(directory.path().join("test.toml"), text).unwrap();
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_flushline")]);
+        command.current_dir(&directory).env("TMPDIR", directory.path());
+        run_command(command.env("NEEDS_ALL_UIDS", value), expected_code);
+    }
+}
+
+/// VERDICT-66, VERDICT-76.
+#[test]
+fn acknowledgement_counts_with_colours_and_is_missed_on_standard_error() {
+    let cases = [(r"printf '\033[1m1\033[0m\n'", 1), ("echo 1 >&2", 3)];
+    for (command, expected_code) in cases.into_iter().filter(|_| has_prerequisites()) {
+        let text = format!(
+            r#"filesystem = "raw"
+            size_mib = 1
+            workload = '''printf a | dd of=disk; {command}; true'''
+            check = '! grep -qx 1 "$FLUSHLINE_ACKNOWLEDGED" || grep -q a disk'"#
+        );
+        run_test(&text, &[], expected_code);
     }
 }

@@ -680,3 +680,127 @@ fn time_in_which_the_tester_is_stopped_does_not_count_against_the_service() {
     fs::write(path.join("is-ready"), "").unwrap();
     assert_eq!(process.child.wait().unwrap().code(), Some(0));
 }
+
+/// VERDICT-60. Each boot logs what it can observe of its machine.
+#[test]
+fn each_boot_has_its_own_id_and_clocks_and_each_node_its_own_names() {
+    let fault = r#"{ kind = "power-loss", target = "cluster", pending_writes = 0, count = 2 }"#;
+    let Some(test) = Test::with_idle_service(fault) else { return };
+    let script = r#"'''echo boot $(cat /proc/sys/kernel/random/boot_id) \
+        $(getent hosts $(uname -n)) $(cut -d . -f 1 /proc/uptime) \
+        $(python3 -ISc 'import time; print(int(time.monotonic()))') \
+        $(grep btime /proc/stat | cut -d ' ' -f 2) $(date +%s); touch /run/ready; sleep 999'''"#;
+    test.replace_text("\"sleep 999\"", script);
+    test.replace_text("\"true\"", "\"test -e /run/ready\"");
+    test.run_unchecked("");
+    let report: Value = test.read_file("report.json").parse().unwrap();
+    let mut boot_ids = HashSet::new();
+    for node in 0..2 {
+        let log = test.read_file(&format!("cluster0/node{node}.log"));
+        for (index, line) in log.lines().filter_map(|line| line.strip_prefix("boot ")).enumerate() {
+            let fields = Vec::from_iter(line.split(' '));
+            boot_ids.insert(fields[0].to_owned());
+            assert_eq!(fields[1..3].join(" "), format!("10.99.0.{} node{node}", node + 1));
+            let [uptime, monotonic, boot_time, now] =
+                [3, 4, 5, 6].map(|index| fields[index].parse::<f64>().unwrap());
+            if index == 0 {
+                assert_eq!([uptime, monotonic].map(|it| it as u64 / 86_400), [node + 1; 2]);
+            } else {
+                let loss_time = report["faults"][index - 1]["start_unix_s"].as_f64().unwrap();
+                assert!(boot_time > loss_time, "{line}: {loss_time}");
+                assert!(uptime.max(monotonic) <= now - boot_time + 1.0, "{line}");
+            }
+        }
+    }
+    assert_eq!(boot_ids.len(), 6);
+}
+
+/// VERDICT-60. Node 0 and the client call `sync` after both nodes have written a file.
+#[test]
+fn sync_flushes_only_the_disk_of_its_own_node() {
+    let fault = r#"{ kind = "power-loss", target = "cluster", pending_writes = 0 }"#;
+    let Some(test) = Test::with_idle_service(fault) else { return };
+    // The files are written after the setup, which makes everything durable.
+    let script = r#"'''echo found: $(cat file); touch /run/ready
+        until [ -e $TMPDIR/loaded ]; do sleep 0.05; done
+        echo saved > file; touch $TMPDIR/written$FLUSHLINE_NODE
+        until [ -e $TMPDIR/written1 ]; do sleep 0.05; done
+        [ $FLUSHLINE_NODE = 1 ] || { sync; touch $TMPDIR/synced; }; sleep 999'''"#;
+    test.replace_text("\"sleep 999\"", script);
+    test.replace_text("\"true\"", "\"test -e /run/ready\"");
+    let workload = "touch loaded; until [ -e synced ]; do sleep 0.05; done; while sync && echo 1;";
+    test.replace_text("while echo 1;", workload);
+    test.replace_text("power_off_s", "writeback_percent = 0, power_off_s");
+    test.replace_text("size_mib", "mount_options = ['commit=600']\nsize_mib");
+    test.run_unchecked("");
+    let logs = [0, 1].map(|node| test.read_file(&format!("cluster0/node{node}.log")));
+    assert!(logs.iter().all(|log| log.matches("found:").count() == 2), "{logs:?}");
+    assert_eq!(logs.map(|log| log.contains("found: saved")), [true, false]);
+}
+
+/// VERDICT-74. In both cases, the service also syncs a file on its disk.
+#[test]
+fn state_outside_the_simulated_disk_is_inconclusive_but_a_log_is_not() {
+    let fault = r#"{ kind = "power-loss", target = "cluster", trigger_timeout_s = 60 }"#;
+    for (recovery, expected_code) in [("cat $path", 3), ("true", 0)] {
+        let Some(test) = Test::with_idle_service(fault) else { return };
+        // Between two keys, node 0 writes its file.
+        test.replace_text(
+            "sleep 0.05",
+            "touch mark; until [ state0 -nt mark ]; do sleep 0.05; done",
+        );
+        let script = format!(
+            "path=$TMPDIR/state$FLUSHLINE_NODE; {recovery}; touch /run/ready; \
+             while date | tee file >> $path; do sync file; sleep 0.01; done"
+        );
+        test.replace_text("sleep 999", &script);
+        test.replace_text("\"true\"", "\"test -e /run/ready\"");
+        let gaps = test.run("", expected_code)["gaps"].to_string();
+        assert_eq!(gaps.contains("outside its simulated disk"), expected_code == 3, "{gaps}");
+    }
+}
+
+/// VERDICT-74. After its restart, the service needs 0.2 s on a core that 20 other processes use.
+#[test]
+fn time_in_which_the_service_waits_for_a_core_does_not_count_against_it() {
+    let Some(test) = Test::with_idle_service(r#"{ kind = "kill", target = "cluster" }"#) else {
+        return;
+    };
+    let script = r#"'''mkdir started || python3 -ISc '
+import os, time
+os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+children = [os.fork() or os.execlp("sh", "sh", "-c", "while :; do :; done") for _ in range(20)]
+start = time.process_time()
+while time.process_time() < start + 0.2: pass
+for child in children: os.kill(child, 9)'
+        exec sleep 999'''"#;
+    test.replace_text("\"sleep 999\"", script);
+    test.replace_text("count = 2", "count = 1");
+    test.replace_text("\"true\"", "\"grep -qsx sleep /proc/[0-9]*/comm\"");
+    test.replace_text("power_off_s", "recovery_timeout_s = 3, power_off_s");
+    let (code, summary) = test.run_unchecked("");
+    let is_starved = code == Some(3) && summary.contains("waited for a core");
+    assert!(code == Some(0) || is_starved, "{summary}");
+}
+
+/// VERDICT-70. The workload needs the paused nodes, so the check after the first stall waits for them.
+#[test]
+fn fault_that_a_background_fault_holds_back_is_inconclusive() {
+    let faults = r#"{ kind = "pause", target = "cluster", at_s = 0, background = true, duration_s = 4 },
+        { kind = "flush-stall", target = "cluster", at_s = 0.1, every_s = 0.1, count = 3, duration_s = 0.1 }"#;
+    let Some(test) = Test::with_faults(faults) else { return };
+    assert!(test.run("", 3)["gaps"].to_string().contains("was due during `pause"));
+}
+
+/// VERDICT-67. After its restart, node 0 calls itself a leader too.
+#[test]
+fn second_leader_of_three_nodes_is_reported() {
+    let Some(test) = Test::with_idle_service(r#"{ kind = "kill", target = "cluster" }"#) else {
+        return;
+    };
+    test.replace_text("count = 2", "count = 3\nis_leader = '[ $FLUSHLINE_NODE = 1 -o -e again0 ]'");
+    test.replace_text("sleep 999", "mkdir started || touch again$FLUSHLINE_NODE; exec sleep 999");
+    test.replace_text("\"true\"", "\"grep -qsx sleep /proc/[0-9]*/comm\"");
+    test.replace_text("power_off_s", "recovery_timeout_s = 5, power_off_s");
+    assert!(test.run("", 3)["gaps"].to_string().contains("still succeeds on the nodes [0, 1]"));
+}

@@ -1,5 +1,4 @@
 # Bug: VERDICT-66
-# Expected failure: the unsafe workload passes
 # Seconds: 5
 # Cores: 1
 """The unsafe workload of docs/manual/crash-test.md prints its acknowledgement without a final newline, and exits with 0.

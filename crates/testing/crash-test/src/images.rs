@@ -8,6 +8,7 @@ use std::process::Command;
 use anyhow::Context;
 use flushline_disk::Image;
 
+use crate::sandbox::Boot;
 use crate::{Filesystem, InvalidTest, Sandbox};
 
 impl Sandbox<'_> {
@@ -43,7 +44,7 @@ impl Sandbox<'_> {
             }
         }
         if let Some(setup) = setup {
-            self.start_command(setup, &paths, b"", None)?
+            self.start_command(setup, Boot::Current, &paths, b"", None)?
                 .run_to_exit(timeout_s)?
                 .require_success("setup")?;
         }

@@ -7,18 +7,29 @@ use std::process::Command;
 use anyhow::Context;
 use nix::sched::{CloneFlags, unshare};
 use rustix::net::{AddressFamily, SendFlags, SocketType};
+use rustix::process::geteuid;
 use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{OptionalActions, tcgetattr, tcsetattr};
 
+use crate::boot::build_clock_arguments;
+
 const ISOLATION_ARGUMENTS: &str =
-    "--pdeathsig KILL unshare --mount --ipc --uts --pid --fork --kill-child --mount-proc sh";
+    "--pdeathsig KILL unshare --mount --ipc --uts --pid --fork --kill-child --mount-proc";
 
 /// Returns a command for `sh` as process 1 of new mount, PID, IPC and UTS namespaces, which end with the
-/// thread that spawns it. Moves the calling thread to a new network namespace, for the shell to inherit.
-pub fn build_isolated_shell() -> anyhow::Result<Command> {
-    enter_network_namespace().context("cannot create a network namespace")?;
+/// thread that spawns it. With `uptime_s`, its monotonic clocks start there.
+///
+/// As root, it moves the calling thread to a new network namespace, for the shell to inherit. Otherwise
+/// the shell has all capabilities in a new user namespace.
+pub fn build_isolated_shell(uptime_s: Option<u32>) -> anyhow::Result<Command> {
     let mut command = Command::new("setpriv");
     command.args(ISOLATION_ARGUMENTS.split(' '));
+    if geteuid().is_root() {
+        enter_network_namespace().context("cannot create a network namespace")?;
+    } else {
+        command.args(["--map-current-user", "--keep-caps"]);
+    }
+    command.args(uptime_s.map(build_clock_arguments).transpose()?.unwrap_or_default()).arg("sh");
     Ok(command)
 }
 

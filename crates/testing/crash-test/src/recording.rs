@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flushline_disk::{BlockDevice, DiskModel, Image, IoCommand};
@@ -20,9 +20,10 @@ use flushline_disk_fuse::{
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, poll};
 
+use crate::acknowledgements::normalize_output;
 use crate::isolation::open_terminal;
-use crate::sandbox::Sandbox;
-use crate::{CONCURRENT_IO_COMMAND, Filesystem, InvalidTest, TestConfig};
+use crate::sandbox::{Boot, Sandbox};
+use crate::{CONCURRENT_IO_COMMAND, Filesystem, InvalidTest, TestConfig, compute_reboot_delay};
 
 /// Limits the writes and the output of a workload together, since both stay in memory.
 const MAX_RECORDED_BYTES: usize = 4 << 30;
@@ -201,7 +202,8 @@ pub fn record_workload(
         disk_paths.push(mountpoint.join("disk"));
     }
     let script = build_workload_script(config, is_concurrent)?;
-    let mut command = sandbox.start_command(&script, &disk_paths, b"", Some(stdout))?;
+    let mut command =
+        sandbox.start_command(&script, Boot::Current, &disk_paths, b"", Some(stdout))?;
     let mut mount_event_count = 0;
     let (outcome, event_count, output) = std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -220,6 +222,7 @@ pub fn record_workload(
         (outcome, recorder.events.len(), recorder.output.clone())
     });
     drop((command, sessions));
+    let reboot_time = Instant::now() + compute_reboot_delay();
     let mut recorder = recorder.lock();
     if recorder.recorded_bytes >= MAX_RECORDED_BYTES {
         return Err(InvalidTest(format!(
@@ -236,6 +239,8 @@ pub fn record_workload(
         }
     }
     events.truncate(event_count);
+    let output = normalize_output(&output, events.iter_mut().map(|it| &mut it.output_length));
+    std::thread::sleep(reboot_time.saturating_duration_since(Instant::now()));
     let has_workload_writes =
         events.iter().skip(mount_event_count).any(|event| event.step.get_write().is_some());
     let ambiguous_write_count = recorder.ambiguous_write_count;

@@ -47,6 +47,9 @@ pub struct Failure {
     /// The reduction was interrupted, so `lost_writes` also names no files.
     #[serde(default)]
     pub is_partly_reduced: bool,
+    /// Without root, the check could not run in a new boot.
+    #[serde(default)]
+    pub has_same_boot: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

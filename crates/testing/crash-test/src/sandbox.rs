@@ -4,6 +4,8 @@
 //! cannot share a port, and the kernel removes a command's processes, mounts and loop devices when
 //! it or the tester ends, even by SIGKILL. A file system on a served disk is never mounted in a
 //! namespace of the tester, whose exit would wait for its own FUSE threads.
+//!
+//! `setup` and the workload run in the machine's own boot, and each check in a new one.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
@@ -24,14 +26,25 @@ use rustix::process::{Pid, Signal, geteuid, kill_process_group};
 use tempfile::TempDir;
 
 use crate::isolation::build_isolated_shell;
-use crate::{DiskLayout, Filesystem, InvalidTest, TestConfig};
+use crate::open_monitor::OpenMonitor;
+use crate::{BootFiles, DiskLayout, Filesystem, InvalidTest, TestConfig, quote_path};
 
+const ACKNOWLEDGED_NAME: &str = "acknowledged";
 const MAX_OUTPUT_BYTES: u64 = 8 << 10;
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Follows the mounts. On the socket that is its input, it reports that it is ready, waits for a line,
 /// and reports the exit code. It then keeps the mounts until the tester closes that socket.
-const RUN_SCRIPT: &str =
-    r#"echo >&0; read -r _ || exit; sh -c "$0" </dev/null; echo $? >&0; read -r _"#;
+const RUN_SCRIPT: &str = r#"echo >&0; read -r _ || exit; "$@" </dev/null; echo $? >&0; read -r _"#;
+/// Runs a command without the capabilities that a user namespace gave to its shell.
+const UNPRIVILEGED_PREFIX: [&str; 3] = ["setpriv", "--inh-caps=-all", "--ambient-caps=-all"];
+const BOOT_PROBE_TIMEOUT_S: u64 = 600;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Boot {
+    /// The command sees the boot id and the clocks of this machine.
+    Current,
+    New,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
 pub enum Status {
@@ -65,6 +78,8 @@ impl Outcome {
 
 pub struct Sandbox<'a> {
     pub layout: DiskLayout,
+    /// Only a user without root may have to do without a new boot.
+    check_boot: Boot,
     is_interrupted: &'a AtomicBool,
     directory: TempDir,
 }
@@ -76,7 +91,7 @@ pub struct RunningCommand<'a> {
     socket: BufReader<UnixStream>,
     has_exited: bool,
     output: File,
-    _directory: TempDir,
+    directory: TempDir,
 }
 
 impl<'a> Sandbox<'a> {
@@ -101,7 +116,37 @@ impl<'a> Sandbox<'a> {
                 format!("filesystem: mounting {} needs root; \"raw\" does not", layout.filesystem);
             return Err(InvalidTest(message).into());
         }
-        Ok(Self { layout, is_interrupted, directory })
+        Ok(Self { layout, check_boot: Boot::New, is_interrupted, directory })
+    }
+
+    /// Fails if root cannot simulate a reboot. Another user then does without, and gets the reason.
+    pub fn probe_reboot(&mut self) -> anyhow::Result<Option<String>> {
+        let outcome = (self.start_command("true", Boot::New, &[], b"", None))
+            .and_then(|mut command| command.run_to_exit(BOOT_PROBE_TIMEOUT_S));
+        let reason = match outcome {
+            Ok(outcome) if outcome.is_success() => return Ok(None),
+            Ok(outcome) => outcome.output.trim().to_owned(),
+            Err(error) => format!("{error:#}"),
+        };
+        ensure!(
+            !geteuid().is_root(),
+            "cannot simulate a reboot, which needs util-linux 2.36, overlayfs and time namespaces: {reason}"
+        );
+        self.check_boot = Boot::Current;
+        Ok(Some(reason))
+    }
+
+    /// Returns false if the checks must keep their new boots, or have none anyway.
+    pub(crate) fn disable_reboots(&mut self) -> bool {
+        !geteuid().is_root() && std::mem::replace(&mut self.check_boot, Boot::Current) == Boot::New
+    }
+
+    pub(crate) fn has_reboots(&self) -> bool {
+        self.check_boot == Boot::New
+    }
+
+    pub fn get_path(&self) -> &Path {
+        self.directory.path()
     }
 
     pub fn create_directory(&self) -> io::Result<TempDir> {
@@ -124,8 +169,23 @@ impl<'a> Sandbox<'a> {
         acknowledged: &[u8],
     ) -> anyhow::Result<Outcome> {
         let (_directory, paths) = self.export_images(images)?;
-        self.start_command(&config.check, &paths, acknowledged, None)?
+        self.start_command(&config.check, self.check_boot, &paths, acknowledged, None)?
             .run_to_exit(config.check_timeout_s)
+    }
+
+    /// Like [`Self::run_check`]. Also returns whether the check opened `FLUSHLINE_ACKNOWLEDGED`, unless
+    /// the user's limit of inotify instances is reached.
+    pub(crate) fn run_monitored_check(
+        &self,
+        config: &TestConfig,
+        images: &[Image],
+        acknowledged: &[u8],
+    ) -> anyhow::Result<(Outcome, Option<bool>)> {
+        let (_directory, paths) = self.export_images(images)?;
+        let mut command =
+            self.start_command(&config.check, self.check_boot, &paths, acknowledged, None)?;
+        let monitor = OpenMonitor::start(&command.directory.path().join(ACKNOWLEDGED_NAME)).ok();
+        Ok((command.run_to_exit(config.check_timeout_s)?, monitor.map(OpenMonitor::has_seen_open)))
     }
 
     /// Returns what `command` prints on copies of `images`, which is nothing if they do not mount.
@@ -137,7 +197,7 @@ impl<'a> Sandbox<'a> {
     ) -> anyhow::Result<String> {
         let (directory, paths) = self.export_images(images)?;
         let (mut output, mut bytes) = (tempfile::tempfile_in(&directory)?, Vec::new());
-        self.start_command(command, &paths, b"", Some(output.try_clone()?))?
+        self.start_command(command, Boot::Current, &paths, b"", Some(output.try_clone()?))?
             .run_to_exit(timeout_s)?;
         output.rewind()?;
         output.read_to_end(&mut bytes)?;
@@ -148,36 +208,43 @@ impl<'a> Sandbox<'a> {
     pub fn start_command(
         &self,
         command: &str,
+        boot: Boot,
         disk_paths: &[PathBuf],
         acknowledged: &[u8],
         stdout: Option<File>,
     ) -> anyhow::Result<RunningCommand<'a>> {
         let directory = self.create_directory()?;
         let (acknowledged_path, root) =
-            (directory.path().join("acknowledged"), directory.path().join("root"));
+            (directory.path().join(ACKNOWLEDGED_NAME), directory.path().join("root"));
         fs::write(&acknowledged_path, acknowledged)?;
         fs::create_dir(&root)?;
-        let script = self.attach_disks(&root, disk_paths)? + RUN_SCRIPT;
+        let (is_root, is_new) = (geteuid().is_root(), boot == Boot::New);
+        let (is_isolated, mut script) = (is_root || is_new, String::new());
+        if is_isolated {
+            let mut files = BootFiles::new(directory.path())?;
+            is_new.then(|| files.renew_boot_id()).transpose()?;
+            let command = files.build_mount_command(self.get_path())?;
+            script = format!("{command} && cd {} || exit\n", quote_path(&root)?);
+        }
+        script += &(self.attach_disks(&root, disk_paths)? + RUN_SCRIPT);
         let (output, (socket, child_socket)) =
             (tempfile::tempfile_in(&directory)?, UnixStream::pair()?);
         socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
-        let mut process =
-            if geteuid().is_root() { build_isolated_shell()? } else { Command::new("sh") };
-        process.args(["-c", &script, command]).current_dir(root).process_group(0);
+        let mut process = if is_isolated {
+            build_isolated_shell(is_new.then_some(0))?
+        } else {
+            Command::new("sh")
+        };
+        process.args(["-c", &script, "sh"]);
+        process.args(UNPRIVILEGED_PREFIX.into_iter().filter(|_| is_isolated && !is_root));
+        process.args(["sh", "-c", command]).current_dir(root).process_group(0);
         process.env("FLUSHLINE_ACKNOWLEDGED", acknowledged_path).stdin(OwnedFd::from(child_socket));
         process.stdout(stdout.map_or_else(|| output.try_clone(), Ok)?).stderr(output.try_clone()?);
         let child = process
             .spawn()
             .with_context(|| format!("cannot run {}", process.get_program().display()))?;
         let (is_interrupted, socket) = (self.is_interrupted, BufReader::new(socket));
-        Ok(RunningCommand {
-            is_interrupted,
-            child,
-            socket,
-            has_exited: false,
-            output,
-            _directory: directory,
-        })
+        Ok(RunningCommand { is_interrupted, child, socket, has_exited: false, output, directory })
     }
 
     /// Gives each disk its name in `root`, and returns the shell lines that mount it there.

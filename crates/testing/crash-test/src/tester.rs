@@ -5,14 +5,17 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use flushline_campaign::Verdict;
 use flushline_disk::{CrashWriter, Strategy, get_crash_path};
 use flushline_history::RunDirectory;
 use parking_lot::Mutex;
 
+use crate::boot::BOOT_ID_PATH;
 use crate::bundle::{read_failure, write_result};
 use crate::crash_point::Replayer;
 use crate::file_map::FileMap;
+use crate::open_monitor::OpenMonitor;
 use crate::recording::{Recording, record_workload};
 use crate::report::FORMAT_VERSION;
 use crate::sandbox::{Outcome, Sandbox, Status};
@@ -22,6 +25,7 @@ use crate::{CrashTestReport, Failure, InvalidTest, LostWrite, TestConfig};
 /// The states of a batch, per job. The first failure of a batch is then confirmed alone.
 const STATES_PER_JOB: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+const SAME_BOOT_WARNING: &str = "warning: the checks see this machine's boot id, clocks and /dev/shm, which a reboot would change";
 
 pub struct TestOptions<'a> {
     pub max_state_count: u64,
@@ -46,26 +50,32 @@ pub fn run_test(
     options: &TestOptions,
     directory: &RunDirectory,
 ) -> anyhow::Result<CrashTestReport> {
-    let (start_time, sandbox) =
+    let (start_time, mut sandbox) =
         (Instant::now(), Sandbox::new(config.to_disk_layout(), options.is_interrupted)?);
+    if let Some(reason) = sandbox.probe_reboot()? {
+        (options.report_progress)(&format!("{SAME_BOOT_WARNING}: {reason}"));
+    }
     (options.report_progress)("recording the workload");
     let images = sandbox.prepare_images(config.setup.as_deref(), config.workload_timeout_s)?;
-    let test_recording = |recording: &Recording| {
-        test_recording(config, options, &sandbox, recording, directory, start_time)
-    };
     let mut recording = record_workload(config, &sandbox, images.clone(), true)?;
-    let mut report = test_recording(&recording)?;
+    let acknowledgement_gap = check_final_images(config, options, &mut sandbox, &recording)?;
+    let test_recording = |sandbox: &Sandbox, recording: &Recording| {
+        test_recording(config, options, sandbox, recording, directory, start_time)
+    };
+    let mut report = test_recording(&sandbox, &recording)?;
     if report.failure.is_none() && recording.ambiguous_write_count > 0 {
         (options.report_progress)(
             "two writes met inside a sector; recording again, with one command at a time",
         );
         drop(recording);
         recording = record_workload(config, &sandbox, images, false)?;
-        let first_report = std::mem::replace(&mut report, test_recording(&recording)?);
+        check_final_images(config, options, &mut sandbox, &recording)?;
+        let first_report = std::mem::replace(&mut report, test_recording(&sandbox, &recording)?);
         report.states.checked += first_report.states.checked;
         report.states.is_exhaustive &= first_report.states.is_exhaustive;
         report.gaps.extend(first_report.gaps);
     }
+    report.gaps.extend(acknowledgement_gap);
     if !recording.has_workload_writes {
         report.gaps.push("the workload sent no write to a disk".into());
     }
@@ -83,6 +93,34 @@ pub fn run_test(
     Ok(report)
 }
 
+/// Fails unless the check accepts the disks without a crash. Returns a gap if it lacks acknowledgements.
+fn check_final_images(
+    config: &TestConfig,
+    options: &TestOptions,
+    sandbox: &mut Sandbox,
+    recording: &Recording,
+) -> anyhow::Result<Option<String>> {
+    let acknowledged = recording.get_acknowledgements(recording.output.len());
+    if let Err(error) = str::from_utf8(acknowledged) {
+        return Err(InvalidTest(format!("workload: its output must be UTF-8 text: {error}")).into());
+    }
+    let (outcome, is_read) =
+        sandbox.run_monitored_check(config, &recording.final_images, acknowledged)?;
+    // A setuid program, such as `fusermount3`, has no privileges in a user namespace.
+    if !outcome.is_success() && sandbox.disable_reboots() {
+        let reason = "check fails in a user namespace even without a crash";
+        (options.report_progress)(&format!("{SAME_BOOT_WARNING}: {reason}"));
+        return check_final_images(config, options, sandbox, recording);
+    }
+    outcome.require_success("without a crash, check")?;
+    let has_acknowledgement = !acknowledged.trim_ascii().is_empty();
+    if has_acknowledgement && is_read == Some(false) {
+        (options.report_progress)("warning: check does not read $FLUSHLINE_ACKNOWLEDGED");
+    }
+    let gap = "check reads $FLUSHLINE_ACKNOWLEDGED, but the workload printed nothing to its standard output";
+    Ok((is_read == Some(true) && !has_acknowledgement).then(|| gap.into()))
+}
+
 /// Writes to `directory` only after a failure.
 fn test_recording(
     config: &TestConfig,
@@ -93,12 +131,6 @@ fn test_recording(
     start_time: Instant,
 ) -> anyhow::Result<CrashTestReport> {
     let acknowledged = recording.get_acknowledgements(recording.output.len());
-    if let Err(error) = str::from_utf8(acknowledged) {
-        return Err(InvalidTest(format!("workload: its output must be UTF-8 text: {error}")).into());
-    }
-    sandbox
-        .run_check(config, &recording.final_images, acknowledged)?
-        .require_success("without a crash, check")?;
     let report = CrashTestReport {
         crash_test_version: FORMAT_VERSION,
         seed: options.seed,
@@ -140,7 +172,8 @@ pub fn replay_bundle(
     path: &Path,
     is_interrupted: &AtomicBool,
 ) -> anyhow::Result<Option<String>> {
-    let sandbox = Sandbox::new(config.to_disk_layout(), is_interrupted)?;
+    let mut sandbox = Sandbox::new(config.to_disk_layout(), is_interrupted)?;
+    sandbox.probe_reboot()?;
     let directory = sandbox.create_directory()?;
     let result = read_failure(path, &RunDirectory::new(directory.path()));
     let (failure, images) =
@@ -152,6 +185,9 @@ pub fn replay_bundle(
             config.disks
         ))
         .into());
+    }
+    if failure.has_same_boot {
+        sandbox.disable_reboots();
     }
     let outcome = sandbox.run_check(config, &images, failure.acknowledged.as_bytes())?;
     Ok(outcome.require_success("check").err().map(|error| error.0))
@@ -199,9 +235,17 @@ impl<'a> Tester<'a> {
     fn check_batch(&mut self, mut batch: &[CrashState<'a>]) -> anyhow::Result<()> {
         while let Some((index, first_outcome)) = self.find_failure(batch)? {
             self.report.states.checked += index as u64 + 1;
+            let monitor =
+                (!self.sandbox.has_reboots()).then(|| OpenMonitor::start(BOOT_ID_PATH.as_ref()));
+            let monitor = monitor.transpose().context("cannot watch the boot id with inotify")?;
             if let Some((_, outcome)) = self.find_failure(&batch[index..=index])? {
-                self.failure = Some((batch[index].clone(), outcome));
-                return Ok(());
+                if !monitor.is_some_and(OpenMonitor::has_seen_open) {
+                    self.failure = Some((batch[index].clone(), outcome));
+                    return Ok(());
+                }
+                if self.report.gaps.is_empty() {
+                    self.report.gaps.push(format!("check {}, but it read the boot id, which only root or a user namespace can renew", outcome.status));
+                }
             }
             // A timeout or a failed mount can come from the other jobs.
             if matches!(first_outcome.status, Status::Exited(_)) && self.report.gaps.is_empty() {
@@ -330,6 +374,7 @@ impl<'a> Tester<'a> {
             ),
             output: outcome.output.clone(),
             is_partly_reduced: file_maps.is_none(),
+            has_same_boot: !self.sandbox.has_reboots(),
             acknowledged: String::from_utf8_lossy(point.acknowledged).into(),
             lost_writes: lost_writes.collect(),
         });

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use flushline_crash_test::compute_reboot_delay;
 use flushline_protocol::NetworkRule;
 
 use crate::cluster::Cluster;
@@ -40,12 +41,33 @@ impl Cluster<'_> {
     pub fn add_active_fault(&mut self, effect: Effect, targets: NodeSet, report_index: usize) {
         self.active_faults.push(ActiveFault { effect, targets, end_time: None, report_index });
         self.update_network_rules();
+        let [killed, unpowered] =
+            [Effect::Killed, Effect::Unpowered].map(|it| self.list_affected_nodes(&it));
+        let ended = killed | unpowered;
+        let is_failover =
+            !(ended & self.leaders).is_empty() || 2 * ended.iter().count() > self.nodes.len();
+        if let Some(fault) =
+            self.unchecked_faults.iter_mut().find(|it| it.report_index == report_index)
+        {
+            fault.is_failover |= is_failover;
+        }
     }
 
-    /// The faults that have no end yet get one, `duration` from now.
+    /// The faults that have no end yet get one, `duration` from now. A reboot can take longer.
     pub fn schedule_repairs(&mut self, duration: Duration) {
-        let end_time = Instant::now() + duration;
-        self.active_faults.iter_mut().for_each(|fault| _ = fault.end_time.get_or_insert(end_time));
+        for fault in self.active_faults.iter_mut().filter(|fault| fault.end_time.is_none()) {
+            let min_duration = if fault.effect == Effect::Unpowered {
+                compute_reboot_delay()
+            } else {
+                Duration::ZERO
+            };
+            fault.end_time = Some(Instant::now() + duration.max(min_duration));
+        }
+    }
+
+    /// Returns the targets of all active faults.
+    pub fn list_faulted_nodes(&self) -> NodeSet {
+        self.active_faults.iter().fold(NodeSet::default(), |nodes, fault| nodes | fault.targets)
     }
 
     pub fn is_fault_active(&self, report_index: usize) -> bool {

@@ -8,11 +8,11 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use flushline_crash_test::{InvalidTest, open_terminal};
+use flushline_crash_test::{InvalidTest, open_terminal, quote_path};
 
 use crate::config::ClientConfig;
-use crate::machine::{Job, Machine, build_script, quote_path};
-use crate::registers::RegisterHistory;
+use crate::machine::{Job, Machine, build_script};
+use crate::registers::{LineEffect, RegisterHistory};
 
 /// Longer lines are rejected.
 const MAX_LINE_BYTES: u64 = 64 << 10;
@@ -33,7 +33,35 @@ struct Workload {
     lines: Receiver<(Instant, Vec<u8>)>,
     /// The thread that reads the lines ends once this and the workload's copies are closed.
     _terminal: File,
+}
+
+/// What the service must acknowledge anew after each fault.
+#[derive(Clone, Copy, PartialEq, Eq, strum::Display)]
+pub enum Activity {
+    #[strum(to_string = "client.workload acknowledged nothing")]
+    Keys,
+    #[strum(to_string = "client.registers acknowledged no write or cas")]
+    RegisterWrites,
+    #[strum(to_string = "client.registers acknowledged no read or cas")]
+    RegisterReads,
+    #[strum(to_string = "client.registers acknowledged nothing")]
+    Registers,
+}
+
+/// The counts of one activity.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub activity: Activity,
+    /// Only registers have invocations.
+    invocation_count: u64,
     acknowledgement_count: u64,
+    last_acknowledgement_time: Option<Instant>,
+}
+
+pub struct Stall {
+    pub activity: Activity,
+    /// False if the workload has stopped asking for it, while it still has other results.
+    pub is_attempted: bool,
 }
 
 pub struct Client {
@@ -43,7 +71,8 @@ pub struct Client {
     pub keys: Vec<Vec<u8>>,
     pub registers: RegisterHistory,
     output_bytes: usize,
-    last_acknowledgement_time: Instant,
+    /// Of each activity that a workload has begun.
+    progress: Vec<Progress>,
     longest_stall: Duration,
 }
 
@@ -55,7 +84,7 @@ impl Client {
             keys: Vec::new(),
             registers: RegisterHistory::default(),
             output_bytes: 0,
-            last_acknowledgement_time: Instant::now(),
+            progress: Vec::new(),
             longest_stall: Duration::ZERO,
         }
     }
@@ -71,23 +100,59 @@ impl Client {
             let lines = spawn_line_reader(master)?;
             let job =
                 self.machine.start_job(&format!("{} >{path}", build_script(command, None)?))?;
-            self.workloads.push(Workload {
-                kind,
-                job,
-                lines,
-                _terminal: terminal,
-                acknowledgement_count: 0,
+            self.workloads.push(Workload { kind, job, lines, _terminal: terminal });
+            let activity =
+                if kind == WorkloadKind::Keys { Activity::Keys } else { Activity::Registers };
+            self.get_progress(activity);
+        }
+        Ok(())
+    }
+
+    fn get_progress(&mut self, activity: Activity) -> &mut Progress {
+        let index =
+            self.progress.iter().position(|it| it.activity == activity).unwrap_or_else(|| {
+                let (invocation_count, acknowledgement_count, last_acknowledgement_time) =
+                    (0, 0, None);
+                self.progress.push(Progress {
+                    activity,
+                    invocation_count,
+                    acknowledgement_count,
+                    last_acknowledgement_time,
+                });
+                self.progress.len() - 1
             });
+        &mut self.progress[index]
+    }
+
+    fn add_acknowledgement(&mut self, activity: Activity, time: Instant) {
+        let progress = self.get_progress(activity);
+        progress.acknowledgement_count += 1;
+        let previous_time = progress.last_acknowledgement_time.replace(time).unwrap_or(time);
+        self.longest_stall = self.longest_stall.max(time - previous_time);
+    }
+
+    fn add_register_line(&mut self, time: Instant, line: &[u8]) -> Result<(), String> {
+        let LineEffect { reads, writes, is_success } = self.registers.add_line(line)?;
+        let activities = [
+            (Activity::Registers, reads || writes),
+            (Activity::RegisterWrites, writes),
+            (Activity::RegisterReads, reads),
+        ];
+        for (activity, _) in activities.into_iter().filter(|(_, is_included)| *is_included) {
+            match is_success {
+                true => self.add_acknowledgement(activity, time),
+                false => self.get_progress(activity).invocation_count += 1,
+            }
         }
         Ok(())
     }
 
     /// Takes the lines that the workloads have printed. Fails if one of them has exited.
     pub fn collect_output(&mut self) -> anyhow::Result<()> {
-        for workload in &mut self.workloads {
-            let kind = workload.kind;
+        for index in 0..self.workloads.len() {
+            let Workload { kind, job, .. } = self.workloads[index];
             let reject_output = |message: String| InvalidTest(format!("{kind}: {message}"));
-            for (time, line) in workload.lines.try_iter() {
+            while let Ok((time, line)) = self.workloads[index].lines.try_recv() {
                 self.output_bytes += line.len();
                 if !line.ends_with(b"\n") || self.output_bytes > MAX_OUTPUT_BYTES {
                     let message = format!(
@@ -95,22 +160,14 @@ impl Client {
                     );
                     return Err(reject_output(message).into());
                 }
-                let is_acknowledgement = match kind {
-                    WorkloadKind::Keys => {
-                        split_keys(&line).next().map(|key| self.keys.push(key.into())).is_some()
-                    }
-                    WorkloadKind::Registers => {
-                        self.registers.add_line(&line).map_err(reject_output)?
-                    }
-                };
-                if is_acknowledgement {
-                    workload.acknowledgement_count += 1;
-                    self.longest_stall =
-                        self.longest_stall.max(time - self.last_acknowledgement_time);
-                    self.last_acknowledgement_time = self.last_acknowledgement_time.max(time);
+                if kind == WorkloadKind::Registers {
+                    self.add_register_line(time, &line).map_err(reject_output)?;
+                } else if let Some(key) = split_keys(&line).next() {
+                    self.keys.push(key.into());
+                    self.add_acknowledgement(Activity::Keys, time);
                 }
             }
-            if let Some(code) = self.machine.poll_job(workload.job, Duration::ZERO)? {
+            if let Some(code) = self.machine.poll_job(job, Duration::ZERO)? {
                 let log = self.machine.read_log_tail();
                 let message = format!(
                     "it exited with code {code}, but must retry until it is signalled; {log}"
@@ -121,18 +178,24 @@ impl Client {
         Ok(())
     }
 
-    pub fn list_acknowledgement_counts(&self) -> Vec<u64> {
-        self.workloads.iter().map(|workload| workload.acknowledgement_count).collect()
+    pub fn list_progress(&self) -> Vec<Progress> {
+        self.progress.clone()
     }
 
-    /// Returns the name of a workload that has not advanced since `earlier_counts`.
-    pub fn find_stalled_workload(&self, earlier_counts: &[u64]) -> Option<String> {
-        let mut workloads = self.workloads.iter().zip(earlier_counts);
-        let stalled = workloads.find(|(workload, count)| workload.acknowledgement_count == **count);
-        stalled.map(|(workload, _)| workload.kind.to_string())
+    /// Returns an activity without an acknowledgement since `earlier`, preferring one that was attempted.
+    pub fn find_stall(&self, earlier: &[Progress]) -> Option<Stall> {
+        let stalls = self.progress.iter().enumerate().filter_map(|(index, progress)| {
+            let get_counts = |it: &Progress| (it.invocation_count, it.acknowledgement_count);
+            let (invocation_count, count) = earlier.get(index).map(get_counts).unwrap_or_default();
+            let is_attempted = progress.invocation_count > invocation_count
+                || matches!(progress.activity, Activity::Keys | Activity::Registers);
+            (progress.acknowledgement_count == count)
+                .then_some(Stall { activity: progress.activity, is_attempted })
+        });
+        stalls.min_by_key(|stall| !stall.is_attempted)
     }
 
-    /// Returns the longest time between two acknowledgements since the previous call.
+    /// Returns the longest time between two acknowledgements of one activity since the previous call.
     pub fn take_longest_stall(&mut self) -> Duration {
         std::mem::take(&mut self.longest_stall)
     }

@@ -3,25 +3,29 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::ensure;
-use flushline_crash_test::{InvalidTest, Sandbox};
+use anyhow::{Context, bail, ensure};
+use flushline_crash_test::{InvalidTest, Sandbox, quote_path};
 use flushline_disk::{CrashWriter, Image, SpillFile};
 use flushline_faults::Promise;
 use flushline_random::derive_seed;
 
 use crate::active_faults::{ActiveFault, Effect};
-use crate::client::{Client, list_missing_keys};
+use crate::client::{Client, Stall, list_missing_keys};
 use crate::disk::NodeDisk;
 use crate::failure::PowerLossRecord;
-use crate::machine::{Job, Machine, build_script, quote_log, quote_path};
+use crate::machine::{Job, Machine, build_script, quote_log};
 use crate::network::{Switch, get_address};
 use crate::node::{Node, Stage};
 use crate::node_set::{CLIENT_INDEX, NodeSet};
+use crate::outside_files::OutsideFiles;
 use crate::power::PowerSupply;
-use crate::report::Violation;
+use crate::report::{Inconclusive, Violation};
 use crate::run::{Run, get_cluster_directory};
+use crate::schedule::UncheckedFault;
+use crate::starvation::StarvationMonitor;
+use crate::sync_calls::SyncInterceptor;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Between two attempts of a command.
@@ -29,6 +33,10 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer gap between two polls counts only this much. While this process is stopped or starved, the
 /// nodes have neither disks nor a network.
 const MAX_POLL_GAP: Duration = Duration::from_millis(250);
+/// Between two measurements of starvation.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A recovery that starvation prolongs by more than this many timeouts is not judged.
+const MAX_STARVED_TIMEOUT_COUNT: u32 = 10;
 /// A command that hangs is killed early enough for this many attempts within the recovery timeout.
 const MIN_ATTEMPT_COUNT: u32 = 3;
 /// The exit code of a shell, which no retry changes.
@@ -46,11 +54,23 @@ pub struct Cluster<'a> {
     /// Those since the last successful check.
     pub power_losses: Vec<PowerLossRecord>,
     pub active_faults: Vec<ActiveFault>,
-    /// The index in the report and the name of each.
-    pub unchecked_faults: Vec<(usize, String)>,
-    /// How long the nodes have run without an active fault. The limits of the service use this clock.
+    pub unchecked_faults: Vec<UncheckedFault>,
+    /// As of the latest probe.
+    pub leaders: NodeSet,
+    /// Whether the first probe found one leader, so that several are a split brain.
+    has_single_leader: Option<bool>,
+    /// Absent if the kernel has refused fanotify.
+    pub outside_files: Option<OutsideFiles>,
+    sync_interceptor: SyncInterceptor,
+    /// How long the nodes have run without an active fault, and without waiting for a core. The limits
+    /// of the service use this clock.
     undisturbed_time: Duration,
     last_poll_time: Instant,
+    starvation_monitor: StarvationMonitor,
+    /// The time without an active fault since the last measurement of starvation.
+    unsampled_time: Duration,
+    /// Since the latest check began.
+    starved_time: Duration,
 }
 
 impl<'a> Cluster<'a> {
@@ -82,6 +102,8 @@ impl<'a> Cluster<'a> {
             ];
             Node {
                 index,
+                node_count: addresses.len(),
+                machine_id: u128::from(derive_seed(0, index as u64)) << 64 | index as u128,
                 disk: NodeDisk::new(index, power.clone(), config, image, spill_file.clone()),
                 crash_writer: CrashWriter::new(run.directory.crash_directory()),
                 variables: [&variables[..], &own_variables].concat(),
@@ -91,12 +113,24 @@ impl<'a> Cluster<'a> {
             }
         }));
         let switch = Switch::new(power.clone(), seed);
-        let client = Client::new(Machine::start(
-            &switch,
-            CLIENT_INDEX,
-            &variables,
-            &directory.join("client.log"),
-        )?);
+        let sync_interceptor =
+            SyncInterceptor::install().context("cannot intercept sync(2) with seccomp")?;
+        let log_path = directory.join("client.log");
+        let mut machine = Machine::start(&switch, CLIENT_INDEX, &variables, &log_path, None)?;
+        // Its mount namespace exists once a job has run.
+        let job = machine.start_job("true")?;
+        while machine.poll_job(job, POLL_INTERVAL)?.is_none() {
+            run.check_cancellation()?;
+        }
+        let report_refusal = |error: &_| {
+            let warning =
+                "warning: without fanotify, state outside the simulated disks goes unnoticed";
+            (run.options.report_progress)(&format!("{warning}: {error}"))
+        };
+        let mut outside_files = OutsideFiles::new().inspect_err(report_refusal).ok();
+        if let Some(files) = &mut outside_files {
+            files.add_machine(CLIENT_INDEX, machine.get_pid(), sandbox.get_path())?;
+        }
         Ok(Self {
             run,
             sandbox,
@@ -104,13 +138,20 @@ impl<'a> Cluster<'a> {
             directory,
             power,
             switch,
-            client,
+            client: Client::new(machine),
             nodes,
             power_losses: Vec::new(),
             active_faults: Vec::new(),
             unchecked_faults: Vec::new(),
+            leaders: NodeSet::default(),
+            has_single_leader: None,
+            outside_files,
+            sync_interceptor,
             undisturbed_time: Duration::ZERO,
             last_poll_time: Instant::now(),
+            starvation_monitor: StarvationMonitor::default(),
+            unsampled_time: Duration::ZERO,
+            starved_time: Duration::ZERO,
         })
     }
 
@@ -131,7 +172,9 @@ impl<'a> Cluster<'a> {
     }
 
     fn get_recovery_deadline(&self) -> Duration {
-        self.undisturbed_time + self.run.config.schedule.get_recovery_timeout()
+        self.undisturbed_time
+            + self.unsampled_time
+            + self.run.config.schedule.get_recovery_timeout()
     }
 
     fn get_attempt_timeout(&self) -> Duration {
@@ -170,7 +213,8 @@ impl<'a> Cluster<'a> {
         let command = "sync -f . && sync $(findmnt -no SOURCE .)";
         self.run_internal_command(self.list_nodes(), |_| command.into())?;
         self.client.start_workloads(&self.run.config.client)?;
-        self.check_service()
+        self.check_service()?;
+        self.find_leaders()
     }
 
     pub fn power_on(&mut self, targets: NodeSet) -> anyhow::Result<()> {
@@ -184,16 +228,61 @@ impl<'a> Cluster<'a> {
     /// command has ended that should run, or if the test must stop.
     fn poll_machines(&mut self) -> anyhow::Result<()> {
         self.run.check_cancellation()?;
-        let previous_time = std::mem::replace(&mut self.last_poll_time, Instant::now());
-        if self.active_faults.is_empty() {
-            self.undisturbed_time += MAX_POLL_GAP.min(self.last_poll_time - previous_time);
+        self.advance_clock()?;
+        while let Some(call) = self.sync_interceptor.poll_call() {
+            let ancestors = call.list_ancestors();
+            let mut boots = self.nodes.iter_mut().flat_map(|node| &mut node.boot);
+            // The call of any other machine returns at once, because that has no disk.
+            let boot = boots.find(|boot| ancestors.contains(&boot.machine.get_pid()));
+            boot.map(|boot| boot.start_sync(call)).transpose()?;
         }
         for node in &mut self.nodes {
             node.disk.check_events()?;
-            node.advance_boot(&self.run.config.nodes)?;
+            let (index, mut files) = (node.index, self.outside_files.iter_mut());
+            node.advance_boot(&self.run.config.nodes, |machine| {
+                files.try_for_each(|it| {
+                    it.add_machine(index, machine.get_pid(), self.sandbox.get_path())
+                })
+            })?;
         }
+        self.collect_accesses();
         self.client.collect_output()?;
         self.repair_due_faults()
+    }
+
+    fn advance_clock(&mut self) -> anyhow::Result<()> {
+        let previous_time = std::mem::replace(&mut self.last_poll_time, Instant::now());
+        if self.active_faults.is_empty() {
+            self.unsampled_time += MAX_POLL_GAP.min(self.last_poll_time - previous_time);
+        }
+        if self.unsampled_time < SAMPLE_INTERVAL {
+            return Ok(());
+        }
+        let machines = self.nodes.iter().flat_map(|node| &node.boot).map(|boot| &boot.machine);
+        let paths = (machines.chain([&self.client.machine]))
+            .map(|machine| format!("/proc/{}/root/proc", machine.get_pid()).into());
+        let elapsed = std::mem::take(&mut self.unsampled_time);
+        let starved_time = self.starvation_monitor.measure_starvation(paths, elapsed);
+        self.undisturbed_time += elapsed - starved_time;
+        self.starved_time += starved_time;
+        Ok(())
+    }
+
+    /// Returns whether `deadline` has passed. Fails if starvation has postponed it for too long.
+    fn has_expired(&self, deadline: Duration) -> anyhow::Result<bool> {
+        let timeout = self.run.config.schedule.get_recovery_timeout();
+        let gap = format!("threads of the test waited for a core for {:.1?}", self.starved_time);
+        ensure!(self.starved_time < timeout * MAX_STARVED_TIMEOUT_COUNT, Inconclusive(gap));
+        Ok(self.undisturbed_time >= deadline)
+    }
+
+    pub fn list_ready_times(&self) -> Vec<Option<SystemTime>> {
+        self.nodes.iter().map(|node| node.boot.as_ref()?.ready_time).collect()
+    }
+
+    pub fn collect_accesses(&mut self) {
+        let ready_times = self.list_ready_times();
+        self.outside_files.iter_mut().for_each(|files| files.collect_accesses(&ready_times));
     }
 
     /// Returns whether `is_done` became true before `deadline`.
@@ -225,7 +314,7 @@ impl<'a> Cluster<'a> {
             match self.get_machine(index).poll_job(job, POLL_INTERVAL)? {
                 Some(PROGRAM_NOT_FOUND_CODE) => {
                     let logs = self.quote_logs(index);
-                    anyhow::bail!(InvalidTest(format!(
+                    bail!(InvalidTest(format!(
                         "a command needs a program that is missing; {logs}"
                     )));
                 }
@@ -273,7 +362,7 @@ impl<'a> Cluster<'a> {
         })?;
         let Some(index) = (targets - successful).iter().next() else { return Ok(()) };
         let log = self.get_machine(index).read_log_tail();
-        anyhow::bail!("`{}` failed on node {index}; {log}", build_command(index))
+        bail!("`{}` failed on node {index}; {log}", build_command(index))
     }
 
     /// Sleeps before the next attempt. After `deadline`, fails with `problem` and the log of machine `index`.
@@ -283,7 +372,7 @@ impl<'a> Cluster<'a> {
         index: usize,
         problem: &str,
     ) -> anyhow::Result<()> {
-        if self.undisturbed_time < deadline {
+        if !self.has_expired(deadline)? {
             return self.sleep(RETRY_INTERVAL);
         }
         let (timeout_s, log) =
@@ -292,8 +381,12 @@ impl<'a> Cluster<'a> {
         Err(Violation::new(Promise::Liveness, message).into())
     }
 
+    /// Leaves out a target of a background fault that has been ready since its service last started.
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
-        let (deadline, mut unready) = (self.get_recovery_deadline(), self.list_nodes());
+        let ready_times = self.list_ready_times();
+        let faulted =
+            self.list_faulted_nodes().iter().filter(|&it| ready_times[it].is_some()).collect();
+        let (deadline, mut unready) = (self.get_recovery_deadline(), self.list_nodes() - faulted);
         loop {
             let candidates = unready & self.list_responsive_nodes();
             let ready = self.probe_nodes(candidates, &self.run.config.nodes.ready)?;
@@ -317,37 +410,60 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    /// Returns the nodes that call themselves leaders. That is some, and all only if there is one node.
-    pub fn find_leaders(&mut self, is_leader: &str) -> anyhow::Result<NodeSet> {
+    /// Sets `leaders` to the nodes that call themselves so, if the test has `nodes.is_leader`. That is some,
+    /// and all only if there is one node. Fails if the nodes do not get there.
+    pub fn find_leaders(&mut self) -> anyhow::Result<()> {
+        let Some(is_leader) = &self.run.config.nodes.is_leader else { return Ok(()) };
         let (deadline, nodes) = (self.get_recovery_deadline(), self.list_nodes());
         loop {
             let leaders = self.probe_nodes(self.list_responsive_nodes(), is_leader)?;
-            if !leaders.is_empty() && (leaders != nodes || self.nodes.len() == 1) {
-                return Ok(leaders);
+            let count = leaders.iter().count();
+            // A leader that a background fault isolates need not know of its successor.
+            let is_split = (leaders - self.list_faulted_nodes()).iter().count() > 1
+                && self.has_single_leader == Some(true);
+            if count > 0 && !is_split && (leaders != nodes || count == 1) {
+                self.has_single_leader.get_or_insert(count == 1);
+                self.leaders = leaders;
+                return Ok(());
             }
-            let scope = if leaders == nodes { "every node" } else { "no node" };
-            let message = format!(
-                "nodes.is_leader succeeds on {scope}; {}",
-                quote_log(&self.nodes[0].get_probe_log_path())
-            );
-            ensure!(self.undisturbed_time < deadline, InvalidTest(message));
+            if self.has_expired(deadline)? {
+                let scope = match count {
+                    0 => "no node".into(),
+                    _ if leaders == nodes => "every node".into(),
+                    _ => format!("the nodes {:?}", Vec::from_iter(leaders.iter())),
+                };
+                let log = quote_log(&self.nodes[0].get_probe_log_path());
+                ensure!(
+                    self.has_single_leader.is_some(),
+                    InvalidTest(format!("nodes.is_leader succeeds on {scope}; {log}"))
+                );
+                let timeout_s = self.run.config.schedule.recovery_timeout_s;
+                bail!(Inconclusive(format!(
+                    "nodes.is_leader still succeeds on {scope} after recovery_timeout_s = {timeout_s}; {log}"
+                )));
+            }
             self.sleep(RETRY_INTERVAL)?;
         }
     }
 
-    /// Checks that all nodes are ready, that no acknowledged key is lost, and that the workloads advance.
+    /// Checks that the nodes are ready, that no acknowledged key is lost, and that the workloads advance.
     pub fn check_service(&mut self) -> anyhow::Result<()> {
+        self.starved_time = Duration::ZERO;
         self.wait_until_ready()?;
-        let (deadline, counts) =
-            (self.get_recovery_deadline(), self.client.list_acknowledgement_counts());
-        self.wait_while(|cluster| {
-            cluster.undisturbed_time < deadline
-                && cluster.client.find_stalled_workload(&counts).is_some()
-        })?;
+        for boot in self.nodes.iter_mut().flat_map(|node| &mut node.boot) {
+            boot.ready_time.get_or_insert_with(SystemTime::now);
+        }
+        let (deadline, progress) = (self.get_recovery_deadline(), self.client.list_progress());
+        while self.client.find_stall(&progress).is_some() && !self.has_expired(deadline)? {
+            self.sleep(POLL_INTERVAL)?;
+        }
         // A loss is the more useful finding, and may be what stalls the workload.
         self.check_keys()?;
-        let Some(name) = self.client.find_stalled_workload(&counts) else { return Ok(()) };
-        self.wait_for_retry(deadline, CLIENT_INDEX, &format!("{name} acknowledged nothing"))
+        let Some(Stall { activity, is_attempted }) = self.client.find_stall(&progress) else {
+            return Ok(());
+        };
+        ensure!(is_attempted, Inconclusive(format!("{activity}, because it invoked none")));
+        self.wait_for_retry(deadline, CLIENT_INDEX, &activity.to_string())
     }
 
     /// Expects the keys that were acknowledged before the first read began.
@@ -361,8 +477,11 @@ impl<'a> Cluster<'a> {
         let (mut deadline, mut catch_up_deadline) = (self.get_recovery_deadline(), Duration::MAX);
         let mut min_missing_count = usize::MAX;
         loop {
-            let (start_time, job) =
-                (self.undisturbed_time, self.client.machine.start_job(&script)?);
+            let (start_time, unsampled_time, job) = (
+                self.undisturbed_time,
+                self.unsampled_time,
+                self.client.machine.start_job(&script)?,
+            );
             if self.wait_for_job(CLIENT_INDEX, job)? == 0 {
                 let missing_keys =
                     list_missing_keys(&self.client.keys[..key_count], &fs::read(&output_path)?);
@@ -372,7 +491,7 @@ impl<'a> Cluster<'a> {
                 // The read may have reached a replica that lags.
                 if missing_keys.len() < min_missing_count {
                     min_missing_count = missing_keys.len();
-                    catch_up_deadline = start_time + catch_up_timeout;
+                    catch_up_deadline = start_time + unsampled_time + catch_up_timeout;
                 }
                 let is_final = start_time >= catch_up_deadline && self.active_faults.is_empty();
                 ensure!(!is_final, Violation::for_lost_keys(&missing_keys, key_count));

@@ -15,7 +15,7 @@ use crate::client::split_keys;
 use crate::cluster::Cluster;
 use crate::disk::Attachment;
 use crate::registers::RegisterResult;
-use crate::report::{FORMAT_VERSION, LostFile, RecordedImage, Violation};
+use crate::report::{FORMAT_VERSION, Inconclusive, LostFile, RecordedImage, Violation};
 use crate::run::{Run, get_cluster_directory, write_file};
 use crate::{FailoverReport, TestConfig, TestOptions};
 
@@ -49,7 +49,20 @@ impl Cluster<'_> {
     /// Ends the cluster after its faults. Returns the error of `result` unless it is a violation.
     pub fn record_result(mut self, result: anyhow::Result<()>) -> anyhow::Result<()> {
         let is_complete = result.is_ok();
-        let result = result.or_else(|error| self.record_violation(error.downcast()?));
+        let result = result.or_else(|error| match error.downcast() {
+            Ok(Inconclusive(gap)) => {
+                self.run.report.lock().gaps.push(gap);
+                Ok(())
+            }
+            Err(error) => self.record_violation(error.downcast()?),
+        });
+        if let Some((path, node)) = self.outside_files.take().and_then(|files| files.surviving_file)
+        {
+            self.run.report.lock().gaps.push(format!(
+                "node {node} wrote {path:?}, which was read after its power loss, but is outside its \
+                 simulated disk; keep all state in the working directory of nodes.start, or in /run"
+            ));
+        }
         let (run, index, path) = (self.run, self.index, self.directory.join("registers.jsonl"));
         let (history, deadline) = (
             std::mem::take(&mut self.client.registers),
@@ -60,16 +73,19 @@ impl Cluster<'_> {
             return result;
         }
         write_file(&path, &history.text)?;
-        match history.check_registers(if is_complete { deadline } else { Instant::now() + EARLY_REGISTER_TIMEOUT }) {
-            RegisterResult::Linearizable if is_complete && !history.has_successful_read() => run.report.lock().gaps.push(format!(
-                "client.registers printed no successful read or cas in cluster {index}, so its history proves nothing"
-            )),
-            RegisterResult::Linearizable => run.report.lock().register_operation_count += history.completed_count,
+        let deadline = if is_complete { deadline } else { Instant::now() + EARLY_REGISTER_TIMEOUT };
+        match history.check_registers(deadline) {
+            RegisterResult::Linearizable => match history.find_missing_functions().filter(|_| is_complete) {
+                Some(names) => run.report.lock().gaps.push(format!(
+                    "client.registers printed no successful {names} in cluster {index}, so its history proves nothing"
+                )),
+                None => run.report.lock().register_operation_count += history.completed_count,
+            },
             RegisterResult::TimedOut { key } => run.report.lock().gaps.push(format!(
                 "the search for a linearization of the register {key} timed out; write distinct values, and use fewer clients for one key"
             )),
             RegisterResult::Violated { key, line_number } => {
-                let message = format!("the register {key} is not linearizable from line {line_number} of {} on", path.display());
+                let message = format!("the register {key} is not linearizable from line {line_number} of {} on, which is {}", path.display(), history.get_line(line_number));
                 run.save_violation(&Violation { cluster: index, ..Violation::new(Promise::Linearizability, message) })?;
             }
         }

@@ -154,7 +154,10 @@ impl Cluster<'_> {
     fn kill_services(&mut self, targets: NodeSet) -> anyhow::Result<()> {
         self.supersede_effects(targets, &[Effect::Paused]);
         targets.iter().for_each(|index| self.nodes[index].get_boot().stage = Stage::Stopped);
-        self.run_jobs(targets, |node| node.get_boot().machine.reap_processes()).map(drop)
+        self.run_jobs(targets, |node| node.get_boot().machine.reap_processes())?;
+        self.collect_accesses();
+        targets.iter().for_each(|index| self.nodes[index].get_boot().ready_time = None);
+        Ok(())
     }
 
     fn apply_power_loss(
@@ -207,10 +210,10 @@ impl Cluster<'_> {
         let deadline = Instant::now() + config.schedule.get_recovery_timeout();
         while Instant::now() < deadline {
             let leaders = self.probe_nodes(self.list_responsive_nodes(), is_leader)?;
-            let counts = self.client.list_acknowledgement_counts();
+            let progress = self.client.list_progress();
             if !leaders.is_empty()
                 && self.wait_until(deadline, |cluster| {
-                    cluster.client.find_stalled_workload(&counts).is_none()
+                    cluster.client.find_stall(&progress).is_none()
                 })?
             {
                 return Ok(leaders.iter().take(1).collect());
@@ -297,7 +300,13 @@ impl Cluster<'_> {
             }
         }
         targets.iter().for_each(|index| self.nodes[index].get_boot().request_exit());
+        let ready_times = self.list_ready_times();
         targets.iter().for_each(|index| self.nodes[index].boot = None);
+        if let Some(files) = &mut self.outside_files {
+            // The exit has closed the files, which shows the writes through mappings.
+            files.collect_accesses(&ready_times);
+            targets.iter().for_each(|index| files.add_power_loss(index));
+        }
         self.power_losses
             .push(PowerLossRecord { nodes: crashed_nodes, key_count: self.client.keys.len() });
         Ok(())

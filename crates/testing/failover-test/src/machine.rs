@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use flushline_crash_test::{build_isolated_shell, read_file_tail};
+use flushline_crash_test::{build_isolated_shell, quote_path, read_file_tail};
 
 use crate::network::{Port, Switch, build_interface_command};
 
@@ -42,13 +42,15 @@ pub struct Machine {
 
 impl Machine {
     /// The machine ends with the calling thread. Its commands append their output to `log_path`.
+    /// Without `uptime_s`, it has the clocks of this process.
     pub fn start(
         switch: &Arc<Switch>,
         index: usize,
         variables: &[(&str, String)],
         log_path: &Path,
+        uptime_s: Option<u32>,
     ) -> anyhow::Result<Self> {
-        let mut command = build_isolated_shell()?;
+        let mut command = build_isolated_shell(uptime_s)?;
         let port = switch.connect_machine(index).context("cannot create a TUN interface")?;
         let log = File::options().create(true).append(true).open(log_path)?;
         let (socket, child_socket) = UnixStream::pair()?;
@@ -69,6 +71,11 @@ impl Machine {
         Ok(machine)
     }
 
+    /// Returns the id of the parent of process 1, which shares its mount namespace once a job has run.
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
     fn send_line(&mut self, line: &str) -> anyhow::Result<()> {
         let result = self.socket.get_ref().write_all(format!("{line}\n").as_bytes());
         result.or_else(|_| self.report_exit())
@@ -78,7 +85,7 @@ impl Machine {
         bail!("the namespaces of a machine ended unexpectedly\n{}", self.read_log_tail())
     }
 
-    fn allocate_job(&mut self) -> Job {
+    pub fn allocate_job(&mut self) -> Job {
         self.job_count += 1;
         Job(self.job_count)
     }
@@ -157,11 +164,6 @@ pub fn build_script(command: &str, timeout: Option<Duration>) -> anyhow::Result<
     });
     // A background job of a shell ignores these signals, and its children would inherit that.
     Ok(format!("exec env --default-signal=INT,QUIT {limit}sh -c {}", shlex::try_quote(command)?))
-}
-
-pub fn quote_path(path: &Path) -> anyhow::Result<String> {
-    let text = path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?;
-    Ok(shlex::try_quote(text)?.into())
 }
 
 /// Names the log and quotes its end.

@@ -1,15 +1,13 @@
 //! Says at once what the machine lacks.
 
-use std::fs::{self, File};
+use std::fs::File;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use flushline_crash_test::Filesystem;
 use rustix::fs::{Access, access};
 
 use crate::network::TUN_PATH;
-use crate::node::{MEMORY_MOUNTPOINT, MOUNTPOINT};
 
-/// Also creates the empty directories on which each node mounts its file systems.
 pub fn check_prerequisites(filesystem: Filesystem) -> anyhow::Result<()> {
     let mut missing = Vec::new();
     if rustix::process::geteuid().is_root() {
@@ -42,7 +40,5 @@ pub fn check_prerequisites(filesystem: Filesystem) -> anyhow::Result<()> {
         }
     }
     ensure!(missing.is_empty(), "a failover test needs {}", missing.join(", and "));
-    [MOUNTPOINT, MEMORY_MOUNTPOINT].into_iter().try_for_each(|path| {
-        fs::create_dir_all(path).with_context(|| format!("cannot create {path}"))
-    })
+    Ok(())
 }

@@ -7,21 +7,22 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Instant;
 
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::value::RawValue;
 
+use crate::json_identity::normalize_json;
 use crate::linearizability::{Access, Operation, SearchResult, ValueId, search_linearization};
 
 #[derive(Deserialize)]
 struct Event {
-    process: Value,
+    process: Box<RawValue>,
     #[serde(rename = "type")]
     kind: EventKind,
     #[serde(rename = "f")]
     function: Option<Function>,
     #[serde(default)]
-    key: Value,
+    key: Box<RawValue>,
     #[serde(default)]
-    value: Value,
+    value: Box<RawValue>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -74,13 +75,25 @@ pub struct RegisterHistory {
     open_calls: HashMap<String, (String, usize)>,
 }
 
+/// What one line says about an operation. A compare-and-set both reads and writes.
+#[derive(Clone, Copy, Default)]
+pub struct LineEffect {
+    pub reads: bool,
+    pub writes: bool,
+    /// Otherwise the line is an invocation, or has neither of the above.
+    pub is_success: bool,
+}
+
+fn identify_text(value: &RawValue) -> Result<String, String> {
+    normalize_json(value).map_err(|error| error.to_string())
+}
+
 impl RegisterHistory {
-    /// Returns whether `line` reports a success.
-    pub fn add_line(&mut self, line: &[u8]) -> Result<bool, String> {
+    pub fn add_line(&mut self, line: &[u8]) -> Result<LineEffect, String> {
         self.text.extend(line);
         self.line_count += 1;
         if line.trim_ascii().is_empty() {
-            return Ok(false);
+            return Ok(LineEffect::default());
         }
         let event = serde_json::from_slice(line).map_err(|error| error.to_string());
         event.and_then(|event| self.add_event(event)).map_err(|message| {
@@ -89,51 +102,61 @@ impl RegisterHistory {
     }
 
     /// The id of `null`, the initial value, is 0.
-    fn identify_value(&mut self, value: &Value) -> ValueId {
-        let next_id = self.value_ids.len() + 1;
-        if value.is_null() {
-            0
-        } else {
-            *self.value_ids.entry(value.to_string()).or_insert(next_id)
-        }
+    fn identify_value(&mut self, value: &RawValue) -> Result<ValueId, String> {
+        let (text, next_id) = (identify_text(value)?, self.value_ids.len() + 1);
+        Ok(if text == "null" { 0 } else { *self.value_ids.entry(text).or_insert(next_id) })
     }
 
-    fn add_event(&mut self, event: Event) -> Result<bool, String> {
-        let (process, line) = (event.process.to_string(), self.line_count);
+    fn add_event(&mut self, event: Event) -> Result<LineEffect, String> {
+        let (process, line) = (identify_text(&event.process)?, self.line_count);
         let open_call = self.open_calls.remove(&process);
         if event.kind != EventKind::Invoke {
             let (key, index) = open_call.ok_or("the process has no operation in progress")?;
-            let value = self.identify_value(&event.value);
+            let value = self.identify_value(&event.value)?;
             let call = &mut self.calls_by_key.get_mut(&key).expect("the key has a call")[index];
             call.outcome = Some((event.kind, line));
             if call.access.written.is_none() {
                 call.access.observed = Some(value);
             }
-            self.completed_count += u64::from(event.kind == EventKind::Ok);
-            return Ok(event.kind == EventKind::Ok);
+            let is_success = event.kind == EventKind::Ok;
+            self.completed_count += u64::from(is_success);
+            return Ok(if is_success { call.to_effect() } else { LineEffect::default() });
         }
         if open_call.is_some() {
             return Err("the process already has an operation in progress".into());
         }
-        let values = match (event.function.ok_or("expected the field `f`")?, &event.value) {
-            (Function::Read, _) => [None, None],
-            (Function::Write, value) => [None, Some(value)],
-            (Function::Cas, Value::Array(pair)) if pair.len() == 2 => [pair.first(), pair.last()],
-            (Function::Cas, _) => return Err("expected [old, new] as the value of cas".into()),
+        let (observed, written) = match event.function.ok_or("expected the field `f`")? {
+            Function::Read => (None, None),
+            Function::Write => (None, Some(self.identify_value(&event.value)?)),
+            Function::Cas => {
+                let [old, new]: [&RawValue; 2] = serde_json::from_str(event.value.get())
+                    .map_err(|_| "expected [old, new] as the value of cas")?;
+                (Some(self.identify_value(old)?), Some(self.identify_value(new)?))
+            }
         };
-        let [observed, written] = values.map(|value| value.map(|value| self.identify_value(value)));
-        let calls = self.calls_by_key.entry(event.key.to_string()).or_default();
-        self.open_calls.insert(process, (event.key.to_string(), calls.len()));
-        calls.push(Call { access: Access { observed, written }, invoke_line: line, outcome: None });
-        Ok(false)
+        let call = Call { access: Access { observed, written }, invoke_line: line, outcome: None };
+        let (effect, key) = (call.to_effect(), identify_text(&event.key)?);
+        let calls = self.calls_by_key.entry(key.clone()).or_default();
+        self.open_calls.insert(process, (key, calls.len()));
+        calls.push(call);
+        Ok(effect)
     }
 
-    /// Without that, the history is linearizable whatever the service does.
-    pub fn has_successful_read(&self) -> bool {
-        let mut calls = self.calls_by_key.values().flatten();
-        calls.any(|call| {
-            call.access.observed.is_some() && matches!(call.outcome, Some((EventKind::Ok, _)))
-        })
+    /// Returns the functions of which no call has succeeded. The history is then linearizable whatever
+    /// the service loses.
+    pub fn find_missing_functions(&self) -> Option<&'static str> {
+        let effects = self.calls_by_key.values().flatten().map(Call::to_effect);
+        let successes = effects.filter(|effect| effect.is_success);
+        if !successes.clone().any(|effect| effect.reads) {
+            return Some("read or cas");
+        }
+        (!successes.clone().any(|effect| effect.writes)).then_some("write or cas")
+    }
+
+    /// `number` counts from 1.
+    pub fn get_line(&self, number: usize) -> String {
+        let line = self.text.split(|byte| *byte == b'\n').nth(number - 1).unwrap_or_default();
+        String::from_utf8_lossy(line.trim_ascii()).into()
     }
 
     pub fn check_registers(&self, deadline: Instant) -> RegisterResult {
@@ -153,6 +176,15 @@ impl RegisterHistory {
 }
 
 impl Call {
+    fn to_effect(&self) -> LineEffect {
+        let Access { observed, written } = self.access;
+        LineEffect {
+            reads: observed.is_some() || written.is_none(),
+            writes: written.is_some(),
+            is_success: matches!(self.outcome, Some((EventKind::Ok, _))),
+        }
+    }
+
     /// Returns `None` if the call neither had an effect nor observed a value.
     fn to_operation(&self) -> Option<Operation> {
         let return_line = match self.outcome {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use flushline_campaign::Verdict;
+use flushline_campaign::{Verdict, escape_control_characters};
 use flushline_disk::{CrashSummary, ImageDigest};
 use flushline_faults::Promise;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,7 @@ pub struct FaultReport {
     pub is_checked: bool,
     /// It is checked, and it ended the processes of the leader or of a quorum, or moved the leadership.
     pub is_failover: bool,
-    /// The longest time without an acknowledgement, up to the recovery.
+    /// The longest time without an acknowledged key, write or read, up to the recovery.
     pub stall_ms: f64,
 }
 
@@ -79,6 +79,11 @@ pub struct Violation {
     /// The disk of each node for a replay. Empty for a history that is not linearizable.
     pub images: Vec<RecordedImage>,
 }
+
+/// The test cannot continue, although the service has broken no promise.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Inconclusive(pub String);
 
 /// A file whose content after a power loss differs from what the node had written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -137,12 +142,14 @@ impl FailoverReport {
     pub(crate) fn list_coverage_gaps(&self) -> Vec<String> {
         let mut is_effective = BTreeMap::<_, bool>::new();
         for fault in &self.faults {
-            *is_effective.entry(&fault.description).or_default() |=
-                fault.has_effect && !fault.lacks_successor;
+            *is_effective.entry(&fault.description).or_default() |= fault.has_effect;
         }
         let descriptions = is_effective.into_iter().filter(|(_, is_effective)| !is_effective);
         let mut gaps = Vec::from_iter(descriptions.map(|(description, _)| {
-            format!("no occurrence of the fault `{description}` met a packet or found a successor")
+            format!("no occurrence of the fault `{description}` met a packet")
+        }));
+        gaps.extend(self.faults.iter().find(|fault| fault.lacks_successor).map(|fault| {
+            format!("an occurrence of the fault `{}` found no successor", fault.description)
         }));
         // The writes of a mount's own recovery say nothing about the service.
         let is_in_window =
@@ -165,9 +172,9 @@ impl fmt::Display for FailoverReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut write_lines = |label: &str, text: &dyn fmt::Display| {
             let labels = std::iter::once(label).chain(std::iter::repeat(""));
-            labels
-                .zip(text.to_string().lines())
-                .try_for_each(|(label, line)| writeln!(formatter, "{label:<16} {line}"))
+            labels.zip(text.to_string().lines()).try_for_each(|(label, line)| {
+                writeln!(formatter, "{label:<16} {}", escape_control_characters(line))
+            })
         };
         for Violation { promise, message, lost_files, .. } in &self.violations {
             write_lines("violation", &format!("{promise}: {message}"))?;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use flushline_campaign::{QueuedFault, ScheduleConfig, Verdict, queue_faults};
 use flushline_crash_test::{InvalidTest, Sandbox};
 use flushline_history::RunDirectory;
@@ -86,7 +86,10 @@ impl<'a> Run<'a> {
 
     /// Moves the calling thread to a mount namespace of its own.
     pub fn create_sandbox(&self) -> anyhow::Result<Sandbox<'a>> {
-        Sandbox::new(self.config.nodes.to_disk_layout(), self.options.is_interrupted)
+        let mut sandbox =
+            Sandbox::new(self.config.nodes.to_disk_layout(), self.options.is_interrupted)?;
+        sandbox.probe_reboot()?;
+        Ok(sandbox)
     }
 
     pub fn allocate_crash_id(&self) -> u64 {
@@ -160,11 +163,11 @@ impl<'a> Run<'a> {
             derive_seed(self.options.seed, index as u64),
             images,
         )?;
-        cluster.start_service().map_err(|error| match error.downcast::<Violation>() {
-            Ok(violation) => InvalidTest(format!("before any fault, {violation}")).into(),
-            Err(error) => error,
-        })?;
-        let result = cluster.inject_faults(faults);
+        let result = match cluster.start_service().map_err(anyhow::Error::downcast::<Violation>) {
+            Ok(()) => cluster.inject_faults(faults),
+            Err(Ok(violation)) => bail!(InvalidTest(format!("before any fault, {violation}"))),
+            Err(Err(error)) => Err(error),
+        };
         self.report.lock().acknowledged_key_count += cluster.client.keys.len() as u64;
         cluster.record_result(result)
     }

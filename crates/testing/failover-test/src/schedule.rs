@@ -3,24 +3,41 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use flushline_campaign::{Fault, Target};
+use flushline_campaign::Target;
 use flushline_random::Random;
 
+use crate::active_faults::read_unix_time;
 use crate::cluster::{Cluster, POLL_INTERVAL};
 use crate::faults::Injection;
 use crate::node_set::NodeSet;
-use crate::report::{FaultReport, Violation};
+use crate::report::{FaultReport, Inconclusive, Violation};
 use crate::run::PlannedFault;
+
+/// A timed fault must start during a background fault if it is due more than this long before its end.
+const MAX_START_DELAY: Duration = Duration::from_secs(1);
+
+pub struct UncheckedFault {
+    pub report_index: usize,
+    name: String,
+    /// It has ended the processes of the leader or of a quorum.
+    pub is_failover: bool,
+    longest_stall: Duration,
+}
 
 impl Cluster<'_> {
     pub fn inject_faults(&mut self, mut queue: VecDeque<PlannedFault>) -> anyhow::Result<()> {
         let (load_start_time, mut context) = (Instant::now(), "before the first fault".to_owned());
         let mut inject_all = || {
+            let mut background_indexes = Vec::new();
             for number in 1u32.. {
                 let Some(fault) = self.wait_for_next_fault(&mut queue, load_start_time)? else {
                     break;
                 };
-                self.inject_fault(&fault, number, &mut context)?;
+                if let Some(offset) = fault.due_offset {
+                    self.check_overlap(&fault, load_start_time + offset, &background_indexes);
+                }
+                let report_index = self.inject_fault(&fault, number, &mut context)?;
+                background_indexes.extend(fault.config.is_background().then_some(report_index));
                 // The check takes the whole history each time, so this keeps its total cost linear.
                 if number.is_power_of_two() && self.has_register_violation() {
                     return Ok(());
@@ -38,6 +55,8 @@ impl Cluster<'_> {
         inject_all().map_err(|mut error: anyhow::Error| {
             if let Some(violation) = error.downcast_mut::<Violation>() {
                 violation.message = format!("{context}, {violation}");
+            } else if let Some(Inconclusive(gap)) = error.downcast_mut() {
+                *gap = format!("{context}, {gap}");
             }
             error
         })
@@ -72,18 +91,36 @@ impl Cluster<'_> {
         Ok(queue.remove(index))
     }
 
-    /// A fault in the background only starts. Once the targets are chosen, `context` names the fault.
+    /// Adds a gap if `fault` starts only now, although it was due during a background fault that has ended.
+    fn check_overlap(&self, fault: &PlannedFault, due_time: Instant, background_indexes: &[usize]) {
+        let due_unix_s = read_unix_time() - due_time.elapsed().as_secs_f64();
+        let report = &mut *self.run.report.lock();
+        let mut background_faults = background_indexes.iter().map(|&index| &report.faults[index]);
+        let missed =
+            background_faults.find(|it| it.end_unix_s > due_unix_s + MAX_START_DELAY.as_secs_f64());
+        let gap = missed.map(|missed| {
+            format!(
+                "the fault `{}` was due during `{}`, but the checks delayed it until that had ended",
+                fault.config, missed.description
+            )
+        });
+        report.gaps.extend(gap.filter(|gap| !report.gaps.contains(gap)));
+    }
+
+    /// Returns the index of `fault` in the report. One in the background only starts. Once the targets
+    /// are chosen, `context` names the fault.
     fn inject_fault(
         &mut self,
         fault: &PlannedFault,
         number: u32,
         context: &mut String,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<usize> {
         let (config, mut random) = (&*fault.config, Random::new(fault.choice.seed));
-        let is_leader = self.run.config.nodes.is_leader.as_ref();
-        let is_leader = is_leader.filter(|_| config.target != Target::Cluster);
+        if config.target != Target::Cluster {
+            self.find_leaders()?;
+        }
         let leaders =
-            is_leader.map(|command| self.find_leaders(command)).transpose()?.unwrap_or_default();
+            if config.target == Target::Cluster { NodeSet::default() } else { self.leaders };
         let targets = self.select_targets(config.target, leaders, &mut random);
         let (description, nodes) = (config.to_string(), Vec::from_iter(targets.iter()));
         let name =
@@ -91,22 +128,28 @@ impl Cluster<'_> {
         *context = format!("after {name}");
         let report = FaultReport { cluster: self.index, description, nodes, ..Default::default() };
         let report_index = self.run.add_fault_report(report);
-        self.unchecked_faults.push((report_index, name));
-        self.client.take_longest_stall();
+        self.record_longest_stall();
+        let (is_failover, longest_stall) = Default::default();
+        self.unchecked_faults.push(UncheckedFault {
+            report_index,
+            name,
+            is_failover,
+            longest_stall,
+        });
         self.apply_fault(targets, &mut Injection { fault, report_index, random })?;
-        if config.is_background() {
-            return Ok(());
+        if !config.is_background() {
+            self.wait_while(|cluster| cluster.is_fault_active(report_index))?;
+            self.check_ended_faults()?;
         }
-        self.wait_while(|cluster| cluster.is_fault_active(report_index))?;
-        self.check_ended_faults()?;
-        let is_failover = match (&config.kind, is_leader) {
-            _ if config.target == Target::Follower => false,
-            (Fault::PowerLoss(_) | Fault::Kill {}, _) => true,
-            (_, Some(command)) => self.find_leaders(command)? != leaders,
-            (_, None) => false,
-        };
-        self.run.update_fault_report(report_index, |report| report.is_failover = is_failover);
-        Ok(())
+        Ok(report_index)
+    }
+
+    /// Attributes the longest stall since the previous call to each fault that is not checked yet.
+    fn record_longest_stall(&mut self) {
+        let stall = self.client.take_longest_stall();
+        self.unchecked_faults
+            .iter_mut()
+            .for_each(|it| it.longest_stall = it.longest_stall.max(stall));
     }
 
     fn select_targets(&self, target: Target, leaders: NodeSet, random: &mut Random) -> NodeSet {
@@ -125,19 +168,26 @@ impl Cluster<'_> {
 
     /// Checks the service, which counts for the faults that had ended before.
     fn check_ended_faults(&mut self) -> anyhow::Result<()> {
-        let faults = std::mem::take(&mut self.unchecked_faults).into_iter();
-        let ended_faults: Vec<_>;
-        (self.unchecked_faults, ended_faults) =
-            faults.partition(|(index, _)| self.is_fault_active(*index));
+        let indexes = self.unchecked_faults.iter().map(|fault| fault.report_index);
+        let ended_indexes = Vec::from_iter(indexes.filter(|&index| !self.is_fault_active(index)));
         self.check_service()?;
-        let stall_ms = self.client.take_longest_stall().as_secs_f64() * 1e3;
-        for (index, name) in ended_faults {
-            self.run.update_fault_report(index, |report| {
+        self.record_longest_stall();
+        self.power_losses.clear();
+        let previous_leaders = self.leaders;
+        self.find_leaders()?;
+        let ended_faults =
+            self.unchecked_faults.extract_if(.., |it| ended_indexes.contains(&it.report_index));
+        for UncheckedFault { report_index, name, is_failover, longest_stall } in ended_faults {
+            // A move of the leadership counts once, for the latest fault.
+            let has_moved =
+                self.leaders != previous_leaders && ended_indexes.last() == Some(&report_index);
+            let stall_ms = longest_stall.as_secs_f64() * 1e3;
+            self.run.update_fault_report(report_index, |report| {
                 (report.is_checked, report.stall_ms) = (true, stall_ms);
+                report.is_failover = is_failover || has_moved;
             });
             (self.run.options.report_progress)(&format!("{name}: stall of {stall_ms:.0} ms"));
         }
-        self.power_losses.clear();
         Ok(())
     }
 
