@@ -1,5 +1,4 @@
 # Bug: WRONG-80
-# Expected failure: mtime is replaced: True
 # Race: the other mount's call ends within 1 s after the write
 # Seconds: 5
 # Cores: 1

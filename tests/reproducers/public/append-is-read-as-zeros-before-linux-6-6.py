@@ -1,5 +1,4 @@
 # Bug: WRONG-88
-# Expected failure: expected b'second\\n', got b'\\x00
 # Guest: it needs a kernel before Linux 6.6
 # Seconds: 60
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: WRONG-89
-# Expected failure: the read gave EIO
 # Guest: it needs the NFS server and client of the kernel
 # Seconds: 60
 # Cores: 2

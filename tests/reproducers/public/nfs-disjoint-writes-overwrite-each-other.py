@@ -1,5 +1,4 @@
 # Bug: LOSS-70
-# Expected failure: expected b'AAAA....BBBB....', got b'........BBBB....'
 # Guest: it needs the NFS server and client of the kernel
 # Seconds: 60
 # Cores: 2

@@ -1,5 +1,4 @@
 # Bug: LOSS-69
-# Expected failure: after 10 locked and fsynced increments, the counter is [0-9]\b
 # Guest: it needs the NFS server and client of the kernel
 # Seconds: 60
 # Cores: 2

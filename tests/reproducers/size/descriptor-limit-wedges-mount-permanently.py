@@ -1,5 +1,4 @@
 # Bug: HANG-105
-# Expected failure: the mount has not recovered
 # Seconds: 30
 # Cores: 2
 """Once open files have used up the descriptors of a mount with a data directory, it never works again.

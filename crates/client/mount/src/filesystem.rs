@@ -36,7 +36,7 @@ use crate::data::split_io_error;
 use crate::file_locks::{LockRequest, Release};
 use crate::internal::aliases::{PROBE_FILE, get_internal_attributes};
 use crate::internal::move_locks::HeldLock;
-use crate::operations::open::to_access_mask;
+use crate::operations::open::{CreatedFile, to_access_mask};
 use crate::receivers::Receivers;
 use crate::requests::Target;
 use crate::state::{MountState, ignore_missing};
@@ -69,7 +69,13 @@ impl Filesystem {
             .worker_threads(thread_count.div_ceil(4))
             .enable_time()
             .build()?;
-        let state = MountState::new(client, mountpoint, options, runtime.handle().clone());
+        let state = MountState::new(
+            client,
+            mountpoint,
+            options,
+            runtime.handle().clone(),
+            Arc::clone(&receivers),
+        );
         runtime.spawn(state.clone().keep_files_open());
         if state.get_data_directory().is_some() {
             runtime.spawn(state.clone().confirm_node_periodically());
@@ -109,15 +115,24 @@ impl Filesystem {
         reply: ReplyEntry,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        let (state, request_time) = (self.state.clone(), Instant::now());
+        let (state, operation) = (self.state.clone(), self.add_object_status(operation));
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
-            reply.entry(
-                &KERNEL_CACHE_TIMEOUT,
-                &state.to_reply_attributes(attributes, request_time),
-                GENERATION,
-            );
+            let attributes = state.to_reply_attributes(attributes, false);
+            reply.entry(&KERNEL_CACHE_TIMEOUT, &attributes, GENERATION);
         });
+    }
+
+    /// Gives the result of `operation` the size of the file's object.
+    fn add_object_status<E: Send, F: Future<Output = Result<Option<Attributes>, E>> + Send>(
+        &self,
+        operation: F,
+    ) -> impl Future<Output = F::Output> + Send + use<E, F> {
+        let (state, request_time) = (self.state.clone(), Instant::now());
+        async move {
+            let Some(attributes) = operation.await? else { return Ok(None) };
+            Ok(Some(state.add_object_status(attributes, request_time).await))
+        }
     }
 
     /// Runs `add_name`, a mutation that adds `name` to `parent`.
@@ -155,21 +170,15 @@ impl Filesystem {
         self.state.record_held_lock(request.request_id(), lock);
     }
 
-    /// `operation` returns `None` if the kernel must resolve the path again.
-    fn spawn_attributes(
+    /// Without attributes, the kernel must resolve the path again. `is_forced` is for the reply to a setattr.
+    fn send_attributes(
         &self,
-        request: &Request,
-        reply: ReplyAttr,
-        operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
-    ) {
-        self.state.spawn_request(request, Target::Name, reply, operation, self.send_attributes());
-    }
-
-    fn send_attributes(&self) -> impl FnOnce(ReplyAttr, Option<Attributes>) + use<> {
-        let (state, request_time) = (self.state.clone(), Instant::now());
+        is_forced: bool,
+    ) -> impl FnOnce(ReplyAttr, Option<Attributes>) + use<> {
+        let state = self.state.clone();
         move |reply, attributes| {
             let Some(attributes) = attributes else { return reply.error(fuser::Errno::ESTALE) };
-            reply.attr(&KERNEL_CACHE_TIMEOUT, &state.to_reply_attributes(attributes, request_time));
+            reply.attr(&KERNEL_CACHE_TIMEOUT, &state.to_reply_attributes(attributes, is_forced));
         }
     }
 
@@ -207,6 +216,7 @@ impl fuser::Filesystem for Filesystem {
         if self.has_data() {
             // Since Linux 6.6, a descriptor that appends can then have a shared mapping.
             _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+            _ = config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS);
         }
         _ = config.set_max_background(MAX_BACKGROUND_REQUESTS);
         // Since Linux 5.11, a truncation then says whether its caller lacks `CAP_FSETID`.
@@ -233,14 +243,36 @@ impl fuser::Filesystem for Filesystem {
         self.receivers.wait_for_turn();
     }
 
-    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    /// With `handle`, the kernel needs only the size, for a read or a seek.
+    fn getattr(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        handle: Option<FileHandle>,
+        reply: ReplyAttr,
+    ) {
         let (state, thread) = (self.state.clone(), request.into());
         let uid = request.uid();
-        let operation = async move {
+        let operation = self.add_object_status(async move {
+            if handle.is_none() {
+                state.report_before_stat(thread, node).await;
+            }
             let attributes = state.get_attributes(thread, node).await?;
             Ok(attributes.inspect(|attributes| state.begin_acl_check(thread, uid, attributes)))
-        };
-        self.spawn_attributes(request, reply, operation);
+        });
+        let (state, send_attributes) = (self.state.clone(), self.send_attributes(false));
+        self.state.spawn_request(
+            request,
+            Target::Name,
+            reply,
+            operation,
+            move |reply, attributes| {
+                send_attributes(reply, attributes);
+                if let Some(attributes) = attributes.filter(|_| handle.is_some()) {
+                    state.spawn_size_correction(node, attributes.size);
+                }
+            },
+        );
         self.receivers.wait_for_turn();
     }
 
@@ -271,26 +303,42 @@ impl fuser::Filesystem for Filesystem {
     ) {
         let (state, client) = (self.state.clone(), self.get_mutation_client(request));
         let (id, changes) = (request.request_id(), to_changes(&changes));
-        // The contents are truncated first, so the service must not refuse what the kernel has permitted.
+        // The contents may be truncated first, so the service must not check the permission then.
         let is_open = handle.is_some() || self.has_data();
         let setattr = async move {
             ignore_missing(
                 state.set_attributes(&client?, id, node, changes, is_open, must_clear_set_id).await,
             )
         };
-        if !self.has_data() || changes.size.is_none() && changes.mtime.is_none() {
-            return self.spawn_attributes(request, reply, setattr);
+        let send_attributes = self.send_attributes(true);
+        let is_internal = self.state.get_purpose(request.into()).is_some();
+        if !self.has_data() || is_internal || changes.size.is_none() && changes.mtime.is_none() {
+            let operation = self.add_object_status(setattr);
+            return self.state.spawn_request(
+                request,
+                Target::Name,
+                reply,
+                operation,
+                send_attributes,
+            );
         }
         let state = self.state.clone();
-        let operation = split_io_error(async move {
-            if let Some(size) = changes.size {
-                return state.truncate_data(node, size, setattr).await;
+        let truncation = changes.size.map(|size| (size, state.begin_object_change(id, node)));
+        // Without ACLs, the kernel takes their mask for the permissions of the group.
+        let unchecked_client = (truncation.is_some() && handle.is_none() && !state.has_acls())
+            .then(|| self.get_open_client(request, libc::W_OK as u8));
+        let operation = split_io_error(self.add_object_status(Box::pin(async move {
+            if let Some(client) = unchecked_client {
+                ignore_missing(client?.open(to_inode(node), libc::W_OK as u8).await)?;
             }
-            // A later report would replace the new mtime.
-            state.report_size(node).await?;
+            if let Some((size, permit)) = truncation {
+                return state.truncate_data(node, size, permit, setattr).await;
+            } else if let Some(change) = changes.mtime {
+                state.prepare_mtime_change(node, change).await?;
+            }
             Ok(setattr.await?)
-        });
-        let send_result = self.state.send_unless_failed(self.send_attributes());
+        })));
+        let send_result = self.state.send_unless_failed(send_attributes);
         self.state.spawn_request(request, Target::Name, reply, operation, send_result);
     }
 
@@ -454,19 +502,21 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyCreate,
     ) {
         let (state, client) = (self.state.clone(), self.get_mutation_client(request));
-        let (thread, location) = (request.into(), to_location(parent, name));
+        let (id, thread, location) =
+            (request.request_id(), request.into(), to_location(parent, name));
         let operation = split_io_error(async move {
             let (client, mode) = state.apply_umask(client?, parent, mode, umask);
-            state.create_file(&client, thread, location.map_err(Error::from)?, mode, flags).await
+            let location = location.map_err(Error::from)?;
+            state.create_file(&client, id, thread, location, mode, flags).await
         });
-        let (state, request_time) = (self.state.clone(), Instant::now());
-        let send_file = move |reply: ReplyCreate, file: Option<(Attributes, FileHandle)>| {
-            let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
+        let state = self.state.clone();
+        let send_file = move |reply: ReplyCreate, file: Option<CreatedFile>| {
+            let Some(CreatedFile { attributes, handle, data }) = file else {
+                return reply.error(fuser::Errno::ESTALE);
+            };
             state.add_to_writer_count(to_node(attributes.id), flags, 1);
-            let flags = state
-                .attach_data(to_node(attributes.id), handle, flags, None)
-                .unwrap_or(OPEN_FLAGS);
-            let attributes = state.to_reply_attributes(attributes, request_time);
+            let flags = data.map_or(OPEN_FLAGS, |data| state.attach_data(data, handle, flags));
+            let attributes = state.to_reply_attributes(attributes, false);
             reply.created(&KERNEL_CACHE_TIMEOUT, &attributes, GENERATION, handle, flags);
         };
         let send_result = self.state.send_unless_failed(send_file);
@@ -479,24 +529,21 @@ impl fuser::Filesystem for Filesystem {
             // A flush of its own descriptor would keep this process from exiting.
             return reply.opened(FileHandle(0), OPEN_FLAGS | FopenFlags::FOPEN_NOFLUSH);
         }
-        let data_user = match self.state.open_data(node) {
-            Ok(data_user) => data_user,
-            Err(errno) => return reply.error(errno),
-        };
         let (state, thread) = (self.state.clone(), request.into());
         let client = self.get_open_client(request, to_access_mask(flags));
-        let operation = async move {
-            let ctime = state.fetch_data_version(node).await;
-            Ok(state.open_file(&client?, thread, node, flags).await?.map(|handle| (handle, ctime)))
-        };
-        let state = self.state.clone();
-        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, handle| {
-            let Some((handle, ctime)) = handle else { return reply.error(fuser::Errno::ESTALE) };
-            state.add_to_writer_count(node, flags, 1);
-            let flags = state.attach_data(node, handle, flags, ctime).unwrap_or(OPEN_FLAGS);
-            drop(data_user);
-            reply.opened(handle, flags);
+        let operation = split_io_error(async move {
+            let data = state.open_data(node, flags).await?;
+            Ok(state.open_file(&client?, thread, node, flags).await?.map(|handle| (handle, data)))
         });
+        let state = self.state.clone();
+        let send_file = move |reply: ReplyOpen, file: Option<(FileHandle, Option<_>)>| {
+            let Some((handle, data)) = file else { return reply.error(fuser::Errno::ESTALE) };
+            state.add_to_writer_count(node, flags, 1);
+            let flags = data.map_or(OPEN_FLAGS, |data| state.attach_data(data, handle, flags));
+            reply.opened(handle, flags);
+        };
+        let send_result = self.state.send_unless_failed(send_file);
+        self.state.spawn_request(request, Target::Name, reply, operation, send_result);
         self.receivers.wait_for_turn();
     }
 
@@ -531,7 +578,9 @@ impl fuser::Filesystem for Filesystem {
         whence: Whence,
         reply: ReplyLseek,
     ) {
-        let Some(reply) = self.state.serve_lseek(node, offset, whence, reply) else { return };
+        if self.has_data() {
+            return self.state.serve_lseek(request, node, offset, whence, reply);
+        }
         let operation = self.state.clone().fetch_size(node);
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
             match whence {
@@ -613,7 +662,7 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         let release = self.state.begin_process_release(node, owner);
-        if release.is_none() && !self.state.has_unreported_writes(node) {
+        if release.is_none() && !self.state.needs_report_before_close(node, handle) {
             return reply.ok();
         }
         let state = self.state.clone();
@@ -629,7 +678,7 @@ impl fuser::Filesystem for Filesystem {
 
     fn release(
         &self,
-        request: &Request,
+        _: &Request,
         node: INodeNo,
         handle: FileHandle,
         flags: OpenFlags,
@@ -642,18 +691,25 @@ impl fuser::Filesystem for Filesystem {
         // The kernel ignores the result, so the close continues in the background. A shared mapping can have
         // written after the last flush.
         let data_user = self.state.lock_tables().data_users.remove(&handle);
-        self.state.serve_release(
-            request,
-            node,
-            (self.state.remove_handle(handle), data_user),
-            reply,
-        );
+        self.state.report_after_release(node, (self.state.remove_handle(handle), data_user));
+        reply.ok();
         self.receivers.wait_for_turn();
     }
 
     /// Every mutation was saved before it returned.
-    fn fsync(&self, request: &Request, node: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.state.serve_fsync(request, node, reply);
+    fn fsync(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        handle: FileHandle,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.state.serve_fsync(request, node, handle, reply);
+    }
+
+    fn syncfs(&self, request: &Request, _: INodeNo, reply: ReplyEmpty) {
+        self.state.serve_syncfs(request, reply);
     }
 
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -706,9 +762,10 @@ impl fuser::Filesystem for Filesystem {
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         let client = self.state.get_root_client().with_job(self.state.find_job(request));
-        let data_usage = self.state.get_data_directory().and_then(|data| data.read_usage().ok());
-        let operation = async move { client.statfs().await };
-        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, usage| {
+        let state = self.state.clone();
+        let operation = async move { Ok((client.statfs().await?, state.read_data_usage().await)) };
+        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, usages| {
+            let (usage, data_usage) = usages;
             let free_bytes = usage.capacity_bytes.saturating_sub(usage.used_bytes);
             let [blocks, free] = data_usage
                 .unwrap_or([usage.capacity_bytes, free_bytes])

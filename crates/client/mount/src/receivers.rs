@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use flushline_transport::IdleMonitor;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use crate::requests::is_receiving_thread;
 use crate::state::lock_mutex;
 
 /// Covers a caller's wakeup and its way to the next request, or a read from a server.
@@ -31,6 +32,16 @@ pub(crate) struct Receivers {
     idle_monitor: Option<Mutex<IdleMonitor>>,
     backlog_streak: AtomicU32,
     parking: Parking,
+    /// The threads that are in a call on the data directory.
+    blocking_count: AtomicUsize,
+}
+
+pub(crate) struct BlockingGuard<'a>(&'a AtomicUsize);
+
+impl Drop for BlockingGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Receivers {
@@ -40,6 +51,7 @@ impl Receivers {
             idle_monitor: (core_count >= thread_count).then(Mutex::default),
             backlog_streak: AtomicU32::new(0),
             parking: Parking::new(thread_count, PARK_TIMEOUT),
+            blocking_count: AtomicUsize::new(0),
         }
     }
 
@@ -71,6 +83,14 @@ impl Receivers {
     /// Precedes work that can block the calling thread.
     pub fn release_threads(&self) {
         self.parking.release_threads(usize::MAX);
+    }
+
+    /// Returns a guard if the calling thread receives requests, and another one would continue to while it blocks.
+    pub fn try_begin_blocking(&self) -> Option<BlockingGuard<'_>> {
+        let add_thread = |count| Some(count + 1).filter(|&it| it < self.parking.thread_count);
+        (is_receiving_thread()
+            && self.blocking_count.fetch_update(Relaxed, Relaxed, add_thread).is_ok())
+        .then(|| BlockingGuard(&self.blocking_count))
     }
 
     fn has_idle_cores(&self) -> bool {

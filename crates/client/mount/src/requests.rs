@@ -48,7 +48,7 @@ pub(crate) fn inherit_caller<F: Future>(future: F) -> impl Future<Output = F::Ou
 }
 
 /// Whether the current thread is one of those that read requests from the kernel.
-fn is_receiving_thread() -> bool {
+pub(crate) fn is_receiving_thread() -> bool {
     IS_RECEIVING_THREAD.get()
 }
 

@@ -17,8 +17,8 @@ use tokio::runtime;
 use crate::MountOptions;
 use crate::callers::OVERFLOW_ID;
 use crate::callers::threads::{ThreadId, ThreadStatus};
-use crate::convert::{PREFERRED_IO_BYTES, to_file_attr};
-use crate::data::{DataDirectory, DataUser};
+use crate::convert::{PREFERRED_IO_BYTES, to_file_attr, to_node};
+use crate::data::{DataDirectory, DataFile, DataUser};
 use crate::file_locks::FileLocks;
 use crate::internal::InternalThread;
 use crate::internal::data_calls::DataCalls;
@@ -27,6 +27,7 @@ use crate::mountpoint::Mountpoint;
 use crate::operations::acls::AclChecks;
 use crate::operations::directory::DirectoryStream;
 use crate::operations::name_log::{LogBudget, create_file_permits};
+use crate::receivers::Receivers;
 use crate::requests::{PendingRequest, REQUEST_CALLER, REQUEST_JOB};
 
 pub(crate) enum Handle {
@@ -41,6 +42,7 @@ pub(crate) struct MountState(Arc<Shared>);
 struct Shared {
     options: MountOptions,
     runtime: runtime::Handle,
+    receivers: Arc<Receivers>,
     session: OnceLock<(Notifier, Mountpoint, RawFd)>,
     /// One for each temporary file that the listings may have.
     log_budget: Arc<LogBudget>,
@@ -61,6 +63,8 @@ pub(crate) struct Tables {
     handles: FxHashMap<u64, Handle>,
     pub acl_checks: AclChecks,
     pub data_users: FxHashMap<FileHandle, DataUser>,
+    /// The files whose saved size may be outdated, by their address.
+    pub changed_files: FxHashMap<usize, Arc<DataFile>>,
     pub kernel: Kernel,
     pub requests: FxHashMap<RequestId, PendingRequest>,
     pub internal_threads: FxHashMap<ThreadId, InternalThread>,
@@ -76,6 +80,7 @@ impl MountState {
         mountpoint: &Path,
         options: MountOptions,
         runtime: runtime::Handle,
+        receivers: Arc<Receivers>,
     ) -> Self {
         let (job, has_root_squash) = (client.job().clone(), client.access().has_root_squash);
         let file_locks = FileLocks::new(&client);
@@ -83,6 +88,7 @@ impl MountState {
         Self(Arc::new(Shared {
             options,
             runtime,
+            receivers,
             session: OnceLock::new(),
             log_budget: LogBudget::new(create_file_permits(mountpoint)),
             can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
@@ -122,6 +128,10 @@ impl MountState {
         &self.0.runtime
     }
 
+    pub fn get_receivers(&self) -> &Receivers {
+        &self.0.receivers
+    }
+
     pub fn get_data_calls(&self) -> &DataCalls {
         &self.0.data_calls
     }
@@ -153,17 +163,19 @@ impl MountState {
         _ = self.0.session.get().map(|(notifier, ..)| notifier.inval_inode(node, -1, 0));
     }
 
-    /// Makes the kernel write back and discard the cached pages of `node`. It waits for requests of this mount.
-    pub fn discard_pages(&self, node: INodeNo) {
-        _ = self.0.session.get().map(|(notifier, ..)| notifier.inval_inode(node, 0, 0));
+    /// Makes the kernel write back and discard the cached pages of `node` from `offset` on. It waits for requests of
+    /// this mount.
+    pub fn discard_pages(&self, node: INodeNo, offset: u64) {
+        let offset = offset.cast_signed();
+        _ = self.0.session.get().map(|(notifier, ..)| notifier.inval_inode(node, offset, 0));
     }
 
-    /// Returns what a reply must say about `attributes`, which were requested at `request_time`.
-    pub fn to_reply_attributes(&self, attributes: Attributes, request_time: Instant) -> FileAttr {
+    /// Must precede a reply with `attributes`. With `is_forced`, the kernel cannot discard that.
+    pub fn to_reply_attributes(&self, attributes: Attributes, is_forced: bool) -> FileAttr {
         if self.get_data_directory().is_none() || attributes.kind != FileKind::File {
             return to_file_attr(&attributes);
         }
-        let attributes = self.add_local_writes(attributes, request_time);
+        self.record_reply_size(to_node(attributes.id), attributes.size, is_forced);
         FileAttr { blksize: PREFERRED_IO_BYTES, ..to_file_attr(&attributes) }
     }
 

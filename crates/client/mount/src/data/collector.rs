@@ -18,9 +18,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::JoinHandle;
 
+use super::blocking::run_blocking;
 use super::collector_heartbeat::Heartbeat;
 use super::directory::list_objects;
-use super::reports::run_blocking;
 use super::{DataDirectory, DataError};
 use crate::state::MountState;
 

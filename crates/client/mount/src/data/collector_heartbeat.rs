@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use flushline_protocol::ClientId;
 
-use super::reports::run_blocking;
+use super::blocking::run_blocking;
 
 /// It has the id of the mount that collects, and a number that this mount keeps changing.
 const HEARTBEAT_FILE: &str = "collector";

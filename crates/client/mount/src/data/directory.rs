@@ -8,11 +8,15 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flushline_client::{
-    Client, Credentials, DATA_DIRECTORY_PREFIX, Error, InodeId, Name, generate_client_id,
+    Client, Credentials, DATA_DIRECTORY_PREFIX, Error, FileTime, InodeId, Name, generate_client_id,
 };
 use flushline_protocol::{CURSOR_SHARD, ClusterId};
-use rustix::fs::{AtFlags, Mode, OFlags, mkdirat, openat, unlinkat};
+use rustix::fs::{
+    AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, mkdirat, openat, unlinkat, utimensat,
+};
 use serde::{Deserialize, Serialize};
+
+use super::object::{FilesystemKind, ObjectStatus, read_status};
 
 const IDENTITY_FILE: &str = "identity.toml";
 const OBJECT_DIRECTORY: &str = "objects";
@@ -58,6 +62,9 @@ pub struct DataDirectory {
     path: PathBuf,
     objects: File,
     name: Name,
+    pub(super) kind: FilesystemKind,
+    /// A read-only node may lack the permission to write.
+    access_mode: OFlags,
 }
 
 impl Identity {
@@ -98,6 +105,13 @@ fn format_bucket(inode: InodeId) -> String {
 
 fn format_object_path(inode: InodeId) -> String {
     format!("{}/{}", format_bucket(inode), inode.0)
+}
+
+fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl DataDirectory {
@@ -143,7 +157,9 @@ impl DataDirectory {
             consumers if consumers.contains(&name) => {}
             [other, ..] => return Err(DataDirectoryError::SecondDirectory(other.clone())),
         }
-        Ok(Self { path: path.canonicalize()?, objects, name })
+        let kind = FilesystemKind::detect(&objects)?;
+        let access_mode = if client.access().is_read_only { OFlags::RDONLY } else { OFlags::RDWR };
+        Ok(Self { path: path.canonicalize()?, objects, name, kind, access_mode })
     }
 
     /// Makes `path` belong to the cluster `cluster_id`, which must have been restored from one that used it.
@@ -178,28 +194,91 @@ impl DataDirectory {
         Ok([usage.f_blocks, usage.f_bavail].map(|count| count.saturating_mul(usage.f_frsize)))
     }
 
-    fn open_object_with(&self, inode: InodeId, flags: OFlags) -> io::Result<File> {
-        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC | OFlags::NOFOLLOW;
-        Ok(openat(&self.objects, format_object_path(inode), flags, Mode::RUSR | Mode::WUSR)?.into())
+    /// Runs `call` with the path of the object of `inode`, and returns `None` if that does not exist.
+    fn run_on_object<T>(
+        &self,
+        inode: InodeId,
+        call: impl Fn(&str) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let path = format_object_path(inode);
+        let value = ignore_not_found(call(&path))?;
+        if value.is_some() || self.kind == FilesystemKind::Local {
+            return Ok(value);
+        }
+        // NFS caches a failed lookup until it sees a change of the directory.
+        let refresh_bucket = || ignore_not_found(read_status(&self.objects, &format_bucket(inode)));
+        if refresh_bucket()?.is_none() {
+            read_status(&self.objects, "")?;
+            refresh_bucket()?;
+        }
+        ignore_not_found(call(&path))
+    }
+
+    fn open_object_with(&self, path: &str, mut flags: OFlags) -> io::Result<File> {
+        flags |= self.access_mode | OFlags::CLOEXEC | OFlags::NOFOLLOW;
+        flags.set(OFlags::DIRECT, self.kind == FilesystemKind::Nfs);
+        Ok(openat(&self.objects, path, flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 
     pub(super) fn open_object(&self, inode: InodeId) -> io::Result<Option<File>> {
-        match self.open_object_with(inode, OFlags::empty()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some),
-        }
+        self.run_on_object(inode, |path| self.open_object_with(path, OFlags::empty()))
     }
 
-    /// Opens the object of `inode` if it exists already.
-    pub(super) fn create_object(&self, inode: InodeId) -> io::Result<File> {
-        match self.open_object_with(inode, OFlags::CREATE) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            result => return result,
+    pub(super) fn measure_object(&self, inode: InodeId) -> io::Result<Option<ObjectStatus>> {
+        self.run_on_object(inode, |path| read_status(&self.objects, path))
+    }
+
+    /// Does nothing if `inode` has no object.
+    pub(super) fn set_object_mtime(&self, inode: InodeId, mtime: FileTime) -> io::Result<()> {
+        const NANOSECONDS_PER_SECOND: i64 = 1_000_000_000;
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+            last_modification: Timespec {
+                tv_sec: mtime.0.div_euclid(NANOSECONDS_PER_SECOND),
+                tv_nsec: mtime.0.rem_euclid(NANOSECONDS_PER_SECOND),
+            },
+        };
+        let flags = AtFlags::SYMLINK_NOFOLLOW;
+        self.run_on_object(inode, |path| Ok(utimensat(&self.objects, path, &times, flags)?))?;
+        Ok(())
+    }
+
+    /// Opens the object of `inode`, and returns whether it had to create that, as a hole of `length` bytes.
+    pub(super) fn create_object(&self, inode: InodeId, length: u64) -> io::Result<(File, bool)> {
+        let create = || match length {
+            0 => self
+                .open_object_with(&format_object_path(inode), OFlags::CREATE | OFlags::EXCL)
+                .map(Some),
+            _ => self.link_hole(inode, length).map(|()| None),
+        };
+        let mut result = create();
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            match mkdirat(&self.objects, format_bucket(inode), Mode::RWXU) {
+                Ok(()) | Err(rustix::io::Errno::EXIST) => result = create(),
+                Err(errno) => return Err(errno.into()),
+            }
         }
-        match mkdirat(&self.objects, format_bucket(inode), Mode::RWXU) {
-            Ok(()) | Err(rustix::io::Errno::EXIST) => self.open_object_with(inode, OFlags::CREATE),
-            Err(errno) => Err(errno.into()),
-        }
+        let is_created = match result {
+            Ok(Some(file)) => return Ok((file, true)),
+            Ok(None) => true,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+            Err(error) => return Err(error),
+        };
+        Ok((self.open_object(inode)?.ok_or(ErrorKind::NotFound)?, is_created))
+    }
+
+    /// The object gets its name only at its full length, because that is the size of the file for other mounts.
+    fn link_hole(&self, inode: InodeId, length: u64) -> io::Result<()> {
+        let objects = self.path.join(OBJECT_DIRECTORY);
+        let file = tempfile::NamedTempFile::new_in(objects.join(format_bucket(inode)))?;
+        file.as_file().set_len(length)?;
+        file.into_temp_path().persist_noclobber(objects.join(format_object_path(inode)))?;
+        Ok(())
+    }
+
+    /// Makes all objects and their names durable, as far as this machine has changed them.
+    pub(super) fn sync_objects(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.objects)?)
     }
 
     /// Makes the name of the object of `inode` durable.
@@ -215,10 +294,8 @@ impl DataDirectory {
 
     /// Returns whether the object existed.
     pub(super) fn remove_object(&self, inode: InodeId) -> io::Result<bool> {
-        match unlinkat(&self.objects, format_object_path(inode), AtFlags::empty()) {
-            Err(rustix::io::Errno::NOENT) => Ok(false),
-            result => Ok(result.map(|()| true)?),
-        }
+        let remove = |path: &str| Ok(unlinkat(&self.objects, path, AtFlags::empty())?);
+        Ok(self.run_on_object(inode, remove)?.is_some())
     }
 
     /// Removes objects durably, and returns how many existed.

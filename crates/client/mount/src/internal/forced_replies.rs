@@ -85,6 +85,13 @@ impl MountState {
         }
     }
 
+    /// Makes the kernel send a setattr for `node` under the inode's lock, which the caller must not hold.
+    pub async fn send_internal_setattr(&self, node: INodeNo) -> io::Result<()> {
+        let timeout = self.get_operation_timeout();
+        let mut wait = self.begin_lock_wait(ThreadId::UNKNOWN, timeout);
+        self.run_on_node(node, &mut wait, timeout, lock_inode).await
+    }
+
     /// Returns once `thread` has used a whole clock tick. This is the last resort if the waiting caller holds
     /// the inode's lock, so it reads nothing before `LOCK_TIMEOUT` (OTHER-30).
     async fn wait_for_cpu_tick(&self, thread: ThreadId) {
@@ -98,7 +105,7 @@ impl MountState {
     }
 }
 
-/// Takes and releases the lock of `file`, with a setattr that the mount refuses.
+/// Takes and releases the lock of `file`, with a setattr that changes nothing.
 fn lock_inode(file: &File) -> io::Result<()> {
     let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
     let times = Timestamps { last_access: now, last_modification: now };

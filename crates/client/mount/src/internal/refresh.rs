@@ -60,7 +60,6 @@ impl MountState {
         if purpose != Some(Purpose::RefreshAttributes(node)) {
             _ = self.update_node(node, |node| node.attribute_copy.add_reader(thread));
         }
-        self.apply_remote_truncations(&attributes).await;
         // The lock keeps `expire_attributes` from discarding the replies of a refresh.
         let guard = if is_internal || needs_own_lookup {
             None

@@ -75,9 +75,13 @@ impl MountState {
         must_clear_set_id: bool,
     ) -> Result<Attributes, Error> {
         let (inode, thread) = (to_inode(node), self.get_request_thread(request));
-        // An internal call only waits for the inode's lock.
+        // An internal call waits for the inode's lock, and may need a reply that the kernel cannot discard.
         if self.get_purpose(thread).is_some() {
-            return Err(Errno::EPERM.into());
+            if !self.is_size_forced(node) {
+                return Err(Errno::EPERM.into());
+            }
+            self.begin_forced_reply(request, node);
+            return Ok(self.finish_forced_reply(self.fetch_attributes(node).await?));
         }
         if changes.size.is_some() {
             self.check_truncation(client, node).await?;

@@ -5,20 +5,20 @@
 //! in this mount alone.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flushline_client::{
     AttributeChanges, Attributes, Client, Errno, Error, FileKind, InodeId, LAYOUT_XATTR, OpenFile,
     ShardId,
 };
-use fuser::{FileHandle, INodeNo, OpenFlags};
+use fuser::{FileHandle, INodeNo, OpenFlags, RequestId};
 use futures_util::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
 use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node, to_saved_attributes};
-use crate::data::DataError;
+use crate::data::{DataError, PendingOpen};
 use crate::kernel::Location;
 use crate::operations::directory::DirectoryStream;
 use crate::state::{Handle, MountState, ignore_missing};
@@ -30,6 +30,12 @@ const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SESSION_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For each shard.
 const MAX_CONCURRENT_REOPENS: usize = 256;
+
+pub(crate) struct CreatedFile {
+    pub attributes: Attributes,
+    pub handle: FileHandle,
+    pub data: Option<PendingOpen>,
+}
 
 impl MountState {
     /// Returns `None` if the kernel must resolve the path again.
@@ -80,11 +86,12 @@ impl MountState {
     pub async fn create_file(
         &self,
         client: &Client,
+        request: RequestId,
         thread: ThreadId,
         location: Location,
         mode: u16,
         flags: OpenFlags,
-    ) -> Result<Option<(Attributes, FileHandle)>, DataError> {
+    ) -> Result<Option<CreatedFile>, DataError> {
         let (parent, name) = (to_inode(location.parent), location.name.clone());
         loop {
             let layout = self
@@ -96,7 +103,7 @@ impl MountState {
                     let attributes = self.add_entry(location, created.value);
                     let node = to_node(attributes.id);
                     self.update_node(node, |node| node.creator = Some(thread))?;
-                    self.mark_new_file(node);
+                    let data = self.open_new_data(node);
                     let handle = self.finish_open(thread, None);
                     match file {
                         Ok(file) => self.attach_file(handle, Some(file.value)),
@@ -105,7 +112,7 @@ impl MountState {
                             self.get_runtime().spawn(self.clone().retry_open(node, handle, error));
                         }
                     }
-                    return Ok(Some((attributes, handle)));
+                    return Ok(Some(CreatedFile { attributes, handle, data }));
                 }
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error.into()),
@@ -114,6 +121,7 @@ impl MountState {
                 return Ok(None);
             }
             // The kernel takes the file for a new one, so it neither checks access nor truncates.
+            let request_time = Instant::now();
             let existing = ignore_missing(client.lookup_attributes(parent, name.clone()).await)?;
             let Some(mut attributes) = existing else { continue };
             if attributes.kind != FileKind::File {
@@ -128,11 +136,15 @@ impl MountState {
                     let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
                     Ok(Some(to_saved_attributes(client.setattr(inode, changes).await?).value))
                 };
-                let truncated = self.truncate_data(to_node(inode), 0, setattr).await?;
+                let permit = self.begin_object_change(request, to_node(inode));
+                let truncated = self.truncate_data(to_node(inode), 0, permit, setattr).await?;
                 attributes = truncated.ok_or(Error::Errno(Errno::ENOENT))?;
             }
+            let node = to_node(self.add_entry(location, attributes).id);
+            let data = self.open_found_data(node).await;
+            let attributes = self.add_object_status(attributes, request_time).await;
             let handle = self.finish_open(thread, Some(file.value));
-            return Ok(Some((self.add_entry(location, attributes), handle)));
+            return Ok(Some(CreatedFile { attributes, handle, data }));
         }
     }
 

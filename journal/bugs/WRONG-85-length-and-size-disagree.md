@@ -1,0 +1,12 @@
+# WRONG-85: The object's length and the saved size disagreed
+
+**Found.** Independent testers of file contents and of quotas. After a failed truncation or `fallocate`, the end of a mount or a power loss of the data
+directory, appends were misplaced and deleted bytes returned.
+
+**Cause.** Appends used the object's length, `stat` the service's size, and cached reads the kernel's. Nothing ever compared them.
+
+**Fix.** The object's length is the size, and the others are copies that each `open` and lock validates. [The design](../object-length.md) has the rules.
+
+**Cost.** A truncation that removes bytes syncs the object, and each `stat` of an open file measures it.
+
+**Test.** The five scripts with this id in tests/reproducers/data and tests/reproducers/features.

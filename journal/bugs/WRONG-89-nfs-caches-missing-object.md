@@ -1,0 +1,12 @@
+# WRONG-89: On NFS, a file that was opened while empty gave `EIO`
+
+**Found.** An independent tester of the assumptions about NFS and FUSE. It lasted 30 s after another mount's `close`.
+
+**Cause.** NFS caches a failed lookup until the directory's attributes expire, and the mount took that for a lost object.
+
+**Fix.** After `ENOENT` on a network filesystem, each call on an object fetches the attributes of its bucket from the server, and those of `objects` if the
+bucket is missing too. It then tries again. That includes the collector's removal, which could leak an object.
+
+**Cost.** On NFS, the `open` of a file without an object needs one to three further round trips.
+
+**Test.** tests/reproducers/public/nfs-cached-missing-object-gives-eio.py
