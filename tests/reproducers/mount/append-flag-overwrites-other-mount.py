@@ -1,5 +1,4 @@
 # Bug: LOSS-67
-# Expected failure: contents: b'second'
 # Seconds: 5
 # Cores: 1
 """A write with `RWF_APPEND` overwrites what another mount has appended since the open.

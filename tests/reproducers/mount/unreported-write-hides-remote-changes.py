@@ -1,5 +1,4 @@
 # Bug: WRONG-80
-# Race: the other mount's call ends within 1 s after the write
 # Seconds: 5
 # Cores: 1
 """The report of a write replaces an mtime that another mount has set after that write.

@@ -3,6 +3,7 @@
 pub mod rechecks;
 mod restricted_root;
 pub mod threads;
+pub mod write_calls;
 
 use std::io;
 

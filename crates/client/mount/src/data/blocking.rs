@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fuser::INodeNo;
 use tokio::sync::Semaphore;
@@ -14,6 +15,7 @@ use crate::state::MountState;
 /// reads and writes.
 static OBJECT_CALL_SLOTS: Semaphore = Semaphore::const_new(256);
 static DISCARD_SLOTS: Semaphore = Semaphore::const_new(128);
+static INSPECTION_SLOTS: Semaphore = Semaphore::const_new(64);
 
 /// For the collector, which makes one call at a time. It must be called within the runtime.
 pub(super) async fn run_blocking<T: Send + 'static>(
@@ -53,6 +55,18 @@ impl MountState {
             return call();
         }
         self.run_blocking(call).await
+    }
+
+    /// Runs `call`, which a caller of the mount can block without a limit. Returns `None` after `timeout`.
+    pub(super) async fn run_inspection<T: Send + 'static>(
+        &self,
+        timeout: Duration,
+        call: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        tokio::select! {
+            result = self.run_in_slot(&INSPECTION_SLOTS, call) => result.ok(),
+            () = self.sleep_for(timeout) => None,
+        }
     }
 
     /// Returns `None` if `file` has no object.

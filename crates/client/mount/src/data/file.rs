@@ -10,6 +10,7 @@ use fuser::INodeNo;
 use tokio::runtime::Handle;
 
 use super::DataDirectory;
+use super::appends::SplitCall;
 use super::kernel_cache::{DataVersion, KernelCache};
 use super::object::{FilesystemKind, Object, ObjectStatus};
 use super::reports::SizeMismatch;
@@ -52,6 +53,7 @@ pub(super) struct FileState {
     /// The file had no `security.capability` at this ctime, and this mount has set none since.
     pub capability_check_ctime: Option<FileTime>,
     pub size_mismatch: Option<SizeMismatch>,
+    pub split_call: Option<SplitCall>,
     pub writes: WriteLog,
     pub errors: ErrorLog,
     pub kernel_cache: KernelCache,

@@ -64,6 +64,10 @@ impl KernelCache {
         to_page_start(offset) < self.pages_end
     }
 
+    pub fn may_have_size(&self, size: u64) -> bool {
+        self.size.is_none_or(|known| known == size)
+    }
+
     /// Must precede the successful reply to a write or an allocation that the kernel takes to end at `end_offset`.
     pub fn record_extension(&mut self, end_offset: u64) {
         self.size = self.size.map(|size| size.max(end_offset));

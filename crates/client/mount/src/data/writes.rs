@@ -3,9 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flushline_client::{AttributeChanges, FileTime, Operation};
 use fuser::{FileHandle, INodeNo, OpenFlags, ReplyWrite, Request, WriteFlags};
 
+use super::appends::{Placement, WritePosition, WrittenRange};
 use super::object::Object;
 use super::reports::ExcessCause;
 use super::{DataError, DataFile};
@@ -33,27 +35,20 @@ struct Write {
     permit: ObjectPermit,
     handle: FileHandle,
     mode: WriteMode,
-    /// Where the kernel takes the bytes to go. For an append, that is the size that it last saw.
-    kernel_offset: u64,
-    is_append: bool,
+    position: WritePosition,
     clears_set_id: bool,
     /// The file's ctime, if it may have got a `security.capability` that the kernel does not remove.
     capability_check_ctime: Option<FileTime>,
     must_sync: bool,
 }
 
-#[derive(Clone, Copy)]
-struct WrittenRange {
-    offset: u64,
-    byte_count: usize,
-}
-
 impl Write {
     /// Returns the offset from which cached pages are outdated after `written`.
     fn find_outdated_pages(&self, written: WrittenRange) -> Option<u64> {
         // Before Linux 6.6 a direct write drops no page, and later only those at `kernel_offset`.
-        let may_outdate = self.mode == WriteMode::Direct || written.offset != self.kernel_offset;
-        let offset = written.offset.min(self.kernel_offset);
+        let kernel_offset = self.position.kernel_offset;
+        let may_outdate = self.mode == WriteMode::Direct || written.offset != kernel_offset;
+        let offset = written.offset.min(kernel_offset);
         (may_outdate && self.file.lock_state().kernel_cache.may_have_pages_from(offset))
             .then_some(offset)
     }
@@ -96,8 +91,11 @@ impl MountState {
             permit,
             handle,
             mode,
-            kernel_offset: offset,
-            is_append: flags.0 & libc::O_APPEND != 0,
+            position: WritePosition {
+                thread: request.into(),
+                kernel_offset: offset,
+                has_append_flag: flags.0 & libc::O_APPEND != 0,
+            },
             clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
                 && file_mode & SET_ID_BITS != 0,
             capability_check_ctime: Some(ctime)
@@ -109,17 +107,25 @@ impl MountState {
             && write.capability_check_ctime.is_none()
             && write.permit.is_confirmed()
             && (is_new || write.file.get_open_object().is_some());
-        // The usual write needs neither a copy of its bytes nor another thread.
-        let guard = is_prepared.then(|| self.get_receivers().try_begin_blocking()).flatten();
+        let placement = match mode {
+            WriteMode::Writeback => Some(Placement::KernelOffset),
+            _ => write.file.find_placement(write.position, data),
+        };
         let (state, sent) = (self.clone(), write.clone());
-        if guard.is_none() {
-            let data = data.to_vec();
-            let task = async move { state.run_write(write, is_new, data).await };
+        let result = if let Some(Placement::Written(written)) = placement {
+            Ok(written)
+        } else if let Some(placement) = placement.as_ref().filter(|_| is_prepared)
+            && let Some(_guard) = self.get_receivers().try_begin_blocking()
+        {
+            // The usual write needs neither a copy of its bytes nor another thread.
+            let object = write.file.get_open_object();
+            let object = object.map_or_else(|| write.file.create_object(0), Ok);
+            object.and_then(|object| self.write_object(&write, &object, placement, data))
+        } else {
+            let data = Bytes::copy_from_slice(data);
+            let task = async move { state.run_write(write, is_new, placement, data).await };
             return self.spawn_write(request, sent, task, reply);
-        }
-        let object = write.file.get_open_object().map_or_else(|| write.file.create_object(0), Ok);
-        let result = object.and_then(|object| self.write_object(&write, &object, data));
-        drop(guard);
+        };
         match result {
             Ok(written) if !write.must_sync && write.find_outdated_pages(written).is_none() => {
                 self.send_written(&write, written, reply);
@@ -157,9 +163,14 @@ impl MountState {
         &self,
         write: Write,
         is_new: bool,
-        data: Vec<u8>,
+        placement: Option<Placement>,
+        data: Bytes,
     ) -> Result<WrittenRange, DataError> {
         let (file, node) = (&write.file, write.file.get_node());
+        let placement = match placement {
+            Some(placement) => placement,
+            None => self.inspect_placement(file, write.position, data.clone()).await,
+        };
         write.permit.wait_until_confirmed().await?;
         if file.lock_state().may_exceed_quota {
             let count = &mut *file.truncation_count.lock().await;
@@ -176,7 +187,7 @@ impl MountState {
         let (state, request) = (self.clone(), write.clone());
         let write_data = move || {
             let object = object.map_or_else(|| request.file.create_object(0), Ok)?;
-            state.write_object(&request, &object, &data)
+            state.write_object(&request, &object, &placement, &data)
         };
         let written = self.run_blocking(write_data).await?;
         self.finish_write(&write, written).await
@@ -186,16 +197,21 @@ impl MountState {
         &self,
         write: &Write,
         object: &Object,
+        placement: &Placement,
         data: &[u8],
     ) -> io::Result<WrittenRange> {
-        let (file, permit, offset) = (&write.file, &write.permit, write.kernel_offset);
-        let result = match write.mode {
+        let (file, permit, offset) = (&write.file, &write.permit, write.position.kernel_offset);
+        let result = match placement {
+            Placement::Written(written) => return Ok(*written),
+            Placement::End => object.append(permit, data),
+            Placement::WholeCall(bytes) => object.append(permit, bytes),
             // The kernel ignores the byte count in the reply.
-            WriteMode::Writeback => {
+            Placement::KernelOffset if write.mode == WriteMode::Writeback => {
                 object.write_all_at(permit, offset, data).map(|()| (offset, data.len()))
             }
-            _ if write.is_append => object.append(permit, data),
-            _ => object.write_at(permit, offset, data).map(|count| (offset, count)),
+            Placement::KernelOffset => {
+                object.write_at(permit, offset, data).map(|count| (offset, count))
+            }
         };
         // After a failure too, only a report shows whether a new object belongs to a freed file.
         self.record_write(file, result.as_ref().map_or(0, |(_, count)| *count as u64));
@@ -208,7 +224,13 @@ impl MountState {
             // No descriptor would remain to get the error of its writeback.
             file.record_errors(|| object.sync())?;
         }
-        Ok(WrittenRange { offset, byte_count })
+        let written = WrittenRange { offset, byte_count };
+        Ok(match placement {
+            Placement::WholeCall(bytes) => {
+                file.record_whole_call(write.position, data.len(), bytes, written)
+            }
+            _ => written,
+        })
     }
 
     async fn finish_write(
@@ -229,7 +251,7 @@ impl MountState {
 
     fn send_written(&self, write: &Write, written: WrittenRange, reply: ReplyWrite) {
         if write.mode != WriteMode::Writeback {
-            let end_offset = write.kernel_offset + written.byte_count as u64;
+            let end_offset = write.position.kernel_offset + written.byte_count as u64;
             write.file.lock_state().kernel_cache.record_extension(end_offset);
         }
         reply.written(written.byte_count as u32);

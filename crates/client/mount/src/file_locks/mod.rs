@@ -7,7 +7,6 @@
 //! the number of an owner from an address, which it reuses at once.
 
 mod owner;
-#[allow(dead_code, reason = "the data requests are about to use it")]
 mod permits;
 mod ranges;
 mod releases;
@@ -27,7 +26,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use self::owner::Owner;
-#[allow(unused_imports, reason = "the data requests are about to use it")]
 pub(crate) use self::permits::ObjectPermit;
 use self::permits::PendingChange;
 pub(crate) use self::releases::Release;

@@ -126,8 +126,4 @@ impl MountState {
             }
         }
     }
-
-    pub fn has_doubtful_locks(&self, node: INodeNo) -> bool {
-        !self.begin_object_read(node).is_confirmed()
-    }
 }
