@@ -135,6 +135,9 @@ fn main() {
         return library_clients::run_client(arguments);
     }
     let mut arguments = Arguments::from_args();
+    if !arguments.list {
+        common::assert_leases_enabled();
+    }
     // Most scripts wait for timeouts, so the core sets limit them instead of the thread count.
     arguments.test_threads.get_or_insert(2 * std::thread::available_parallelism().unwrap().get());
     let prints_output = arguments.nocapture;

@@ -126,6 +126,8 @@ impl Arguments {
                     &self.options.timeout.as_secs_f64().to_string(),
                 ]);
                 command.arg("--cluster").arg(self.options.get_cluster_directory()?);
+                // The result must not depend on whether the machine is virtual.
+                command.env(flushline_client::TRUST_CLOCK_VARIABLE, "1");
                 Interface::Batch(Box::new(command))
             }
             (InterfaceName::Mount, Some(mountpoint)) => Interface::Mount(mountpoint.clone()),

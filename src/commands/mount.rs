@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use flushline_client::{Client, InodeId, LeasePolicy};
+use flushline_client::{Client, InodeId, LeasePolicy, TRUST_CLOCK_VARIABLE};
 use flushline_mount::{DataDirectory, MountOptions, mount_namespace};
 
 use super::client_options::{ClientOptions, block_on};
@@ -53,6 +53,18 @@ impl Arguments {
         })
     }
 
+    fn describe_cache(&self, client: &Client) -> String {
+        if client.uses_leases() {
+            "with leases".into()
+        } else if self.no_leases || client.access().has_root_squash {
+            "without leases".into()
+        } else {
+            format!(
+                "without leases, because a host may pause this machine; if none does, set {TRUST_CLOCK_VARIABLE}=1"
+            )
+        }
+    }
+
     pub fn run(self) -> anyhow::Result<Exit> {
         let mountpoint = self.mountpoint.display();
         if !self.mountpoint.is_dir() {
@@ -76,7 +88,10 @@ impl Arguments {
         serve_session(
             session,
             path,
-            &format!("mounted {mountpoint} as client {session_id}"),
+            &format!(
+                "mounted {mountpoint} as client {session_id} {}",
+                self.describe_cache(&client)
+            ),
             move || {
                 client.return_leases();
                 Ok(Exit::Success)

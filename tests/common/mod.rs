@@ -142,6 +142,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// Creates only the empty directory.
     pub fn create() -> Self {
+        assert_leases_enabled();
         cores::reserve_cores();
         Self { directory: TempDir::new().unwrap() }
     }
@@ -346,4 +347,10 @@ impl Drop for TestAgents {
             keep_directory(&mut self.directory);
         }
     }
+}
+
+/// Without leases, the tests would not cover the default of a physical machine, and those of leases could not fail.
+pub fn assert_leases_enabled() {
+    let variable = flushline_client::TRUST_CLOCK_VARIABLE;
+    assert!(flushline_client::is_clock_trusted(), "on a virtual machine, tests need {variable}=1");
 }

@@ -1,5 +1,4 @@
 # Bug: OTHER-80
-# Expected failure: the removed file still exists
 # Seconds: 15
 # Cores: 0.5
 """A cached open that is closed while its handle is being saved leaks that handle if the process then exits.
@@ -30,10 +29,8 @@ def detect_bug():
     with Cluster() as cluster, flushline.Client(cluster.cluster_directory, uses_leases=False) as client:
         inode_id = client.create("/s0/input").id
         session = cluster.start_batch("--no-leases" if IS_CONTROL else "")
-        # Only an inode whose ctime is 2 s old gets a lease.
-        time.sleep(2.5)
-        for _ in range(3):
-            session.require_success("close", handle=session.require_success("open", path="/s0/input")["handle"])
+        if not IS_CONTROL:
+            cluster.lease_file(session, "/s0/input")
         handle = session.require_success("open", path="/s0/input")["handle"]
         open_time = time.monotonic()
         cluster.inject_fault("stall-flush")

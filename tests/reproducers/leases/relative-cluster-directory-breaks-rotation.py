@@ -1,5 +1,4 @@
 # Bug: OTHER-79
-# Expected failure: after the rotation: .*ESHUTDOWN
 # Seconds: 10
 # Cores: 1
 """A library client that was given a relative cluster directory stops at a rotation if its process has called `chdir`.

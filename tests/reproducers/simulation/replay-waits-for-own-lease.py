@@ -1,5 +1,4 @@
 # Bug: HANG-102
-# Expected failure: ^the replay had not ended 1 s after the failover
 # Seconds: 2
 # Cores: 1
 """After a failover, a replay waits for its own client's lease if that client has an open without a handle.

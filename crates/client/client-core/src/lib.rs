@@ -29,7 +29,7 @@ mod transport_selector;
 pub use api::*;
 pub use changelog::{ChangeKind, ChangelogMerger, ChangelogRecord, InvalidPage};
 pub use client_core::{ClientCore, CoreHost};
-pub use lease::{CachedResult, LeasePolicy, SharedLeaseCache};
+pub use lease::{CachedClose, CachedResult, LeasePolicy, SharedLeaseCache};
 pub use outbox::{BatchSummary, RequestBatch};
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
 pub use placement::{DirectoryPlacer, PlacementQuery, select_by_hash};

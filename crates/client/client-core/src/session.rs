@@ -5,6 +5,7 @@
 //!   unsaved on another shard, even after that one's timeout. On the same shard, `after` makes the
 //!   server keep that order. A read of all stripes of a directory waits only for their shards.
 //! - A mutation is lost with the provisional ones that returned before its invocation, and no others.
+//! - The request for the handle of a cached open is exempt from both, and from the evictions by other shards.
 //! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
 //! - All operations have the same timeout, which a [`CallScope`] can only shorten. So an fsync never
 //!   outlasts its own deadline while it waits for earlier operations.
@@ -40,6 +41,7 @@ pub use self::call_scope::CallScope;
 use self::call_scope::DependentScopes;
 use self::fsync::Fsyncs;
 use self::handles::Handles;
+pub(crate) use self::handles::KEEPALIVE_INTERVAL;
 use self::operation::{
     Attempts, CallParameters, CallState, PendingOperation, ProvisionalReply, Stage,
     needs_all_stripes,
@@ -174,6 +176,8 @@ impl<T> Session<T> {
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let own_deadline = shared.now + shared.config.operation_timeout;
         let deadline = scope.map_or(own_deadline, |scope| scope.deadline.min(own_deadline));
+        let is_handle_request =
+            context.is_none() && matches!(call.operation, Operation::Open { .. });
         let dependency_limit = scope.map_or(self.next_ordinal, |scope| scope.dependency_limit);
         let rejection =
             self.find_rejection(shared, &call.operation, (shard, is_mutation), context.is_some())
@@ -190,13 +194,14 @@ impl<T> Session<T> {
         let parameters = CallParameters {
             shard,
             is_mutation,
+            is_handle_request,
             job_bucket: shared.job_bucket,
             latency_class: LatencyClass::from_kind(call.operation.kind()),
             durability,
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
             submission_time: shared.clock.driver_time(),
             deadline,
-            dependency_limit: if is_mutation { dependency_limit } else { 0 },
+            dependency_limit: if is_mutation && !is_handle_request { dependency_limit } else { 0 },
         };
         let state = context.map_or(CallState::Internal, CallState::Waiting);
         if let Some(failure) = rejection {
@@ -403,10 +408,11 @@ impl<T> Session<T> {
         is_from_application: bool,
     ) -> Option<Failure> {
         // One shard's eviction must not release the handles on the others.
-        let maintains_handle = || {
-            (!is_from_application || matches!(operation, Operation::Close { .. }))
-                && matches!(operation, Operation::Close { .. } | Operation::Statfs { .. })
-                && self.handles.has_shard(shard)
+        let maintains_handle = || match operation {
+            Operation::Close { .. } => self.handles.has_shard(shard),
+            Operation::Statfs { .. } => !is_from_application && self.handles.has_shard(shard),
+            Operation::Open { .. } => !is_from_application && !self.is_evicted_by(shard),
+            _ => false,
         };
         if self.is_evicted && !maintains_handle() {
             Some(Failure::Evicted)
@@ -423,7 +429,7 @@ impl<T> Session<T> {
     pub(crate) fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let Some(operation) = self.operations.get_mut(sequence) else { return };
         let id = RequestId { client: self.client, sequence };
-        let CallParameters { shard, is_mutation, .. } = operation.parameters;
+        let CallParameters { shard, is_mutation, is_handle_request, .. } = operation.parameters;
         if !shared.has_shard(shard) || operation.needs_open_shard() && !shared.is_open(shard) {
             return shared.wait_for_shard(id, shard);
         }
@@ -485,7 +491,10 @@ impl<T> Session<T> {
             || self.windows.get(shard).map_or(0, |window| window.replay_order.len());
         if stripe_count > 0 {
             operation.stage = Stage::AwaitingOtherShards { stripe_count };
-        } else if is_mutation && self.unsaved_ordinals.len() > count_own_shard() {
+        } else if is_mutation
+            && !is_handle_request
+            && self.unsaved_ordinals.len() > count_own_shard()
+        {
             operation.stage = Stage::AwaitingOtherShards { stripe_count };
             self.order_waiters.push_back((self.next_ordinal, sequence));
         } else {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use flushline_client_core::{AUTOMATIC_ID, WatchEvent};
+use flushline_client_core::{AUTOMATIC_ID, CachedClose, WatchEvent};
 use flushline_protocol::{
     Attributes, Durability, Errno, InodeId, Name, Operation, Sequence, Success,
 };
@@ -155,25 +155,39 @@ impl OpenFile {
     /// After an error the client closes the file in the background, as soon as its shard is available.
     pub async fn close(mut self) -> Result<Mutation<()>> {
         let client = self.client.take().expect("only close and drop take the client");
-        let Some(close) = self.start_close(&client) else {
-            return Ok(Mutation { value: (), is_saved: true });
-        };
-        Ok(execute_typed!(client, close, Success::Done => ()))
+        let close = self.start_close(&client);
+        client.finish_close(self.inode, close).await
     }
 
-    /// Returns the operation that closes the file's handle, unless it has none or other opens share that.
-    fn start_close(&self, client: &Client) -> Option<Operation> {
-        let handle = self.handle.or_else(|| client.close_cached_file(self.inode))?;
-        Some(Operation::Close { inode: self.inode, handle })
+    fn start_close(&self, client: &Client) -> CachedClose {
+        self.handle.map_or_else(|| client.close_cached_file(self.inode), CachedClose::Handle)
+    }
+}
+
+impl Client {
+    async fn finish_close(self, inode: InodeId, close: CachedClose) -> Result<Mutation<()>> {
+        match close {
+            CachedClose::Finished => {}
+            CachedClose::Handle(handle) => {
+                return Ok(
+                    execute_typed!(self, Operation::Close { inode, handle }, Success::Done => ()),
+                );
+            }
+            CachedClose::Pending => {
+                self.call_io_thread(|sender| Command::AwaitClose(inode, sender)).await??
+            }
+        }
+        Ok(Mutation { value: (), is_saved: true })
     }
 }
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
         if let Some(client) = self.client.take()
-            && let Some(operation) = self.start_close(&client)
+            && let close = self.start_close(&client)
+            && close != CachedClose::Finished
         {
-            spawn_detached(async move { client.execute(operation).await });
+            spawn_detached(client.finish_close(self.inode, close));
         }
     }
 }

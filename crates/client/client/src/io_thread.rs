@@ -9,8 +9,8 @@ use std::thread::ThreadId;
 use std::time::Duration;
 
 use flushline_client_core::{
-    ClientCore, Config, ConnectionGroup, Failure, LeasePolicy, Output, Response, SharedLeaseCache,
-    UnsavedOperation,
+    CallScope, ClientCore, Config, ConnectionGroup, Failure, LeasePolicy, Output, Response,
+    SharedLeaseCache, UnsavedOperation,
 };
 use flushline_protocol::{Call, ClientId, Durability, InodeId, ShardId};
 use flushline_transport::{Waker, read_clock};
@@ -30,6 +30,7 @@ pub(crate) struct ResultSender {
     pub(crate) session: Arc<Session>,
 }
 
+type CloseSender = oneshot::Sender<Result<(), Failure>>;
 type FsyncSender = (oneshot::Sender<FsyncResult>, UnreportedLosses);
 
 /// The session of one watcher.
@@ -49,6 +50,8 @@ pub(crate) enum Command {
     TakeId(ShardId, oneshot::Sender<Option<InodeId>>),
     Submit(Call, flushline_protocol::JobTag, Durability, Option<Arc<LazyScope>>, ResultSender),
     Fsync(FsyncSender),
+    /// Waits for the close of a cached open whose handle was being saved.
+    AwaitClose(InodeId, CloseSender),
 }
 
 pub(crate) enum Context {
@@ -75,7 +78,7 @@ pub(crate) struct IoThread {
 
 impl IoThread {
     pub(crate) fn spawn(mut config: Config, cluster: Cluster) -> io::Result<Arc<Self>> {
-        if config.grant_client.access().has_root_squash {
+        if config.grant_client.access().has_root_squash || !crate::is_clock_trusted() {
             config.lease_policy = LeasePolicy::Never;
         }
         let mut driver = Driver::new(config.clone(), cluster)?;
@@ -180,11 +183,12 @@ impl IoThread {
                 sessions.handle_command(driver.core_mut(), client, command);
                 batch_size += 1;
             }
+            sessions.finish_closes(driver.core());
             if !return_waiters.is_empty() && !self.has_leases() {
                 return_waiters.clear();
             }
             let mut timeout = (batch_size == MAX_COMMANDS_PER_POLL).then_some(Duration::ZERO);
-            if sessions.0.is_empty() {
+            if sessions.open.is_empty() {
                 let now = read_clock();
                 let exit_time = *exit_time.get_or_insert(now + LEASE_RETURN_TIMEOUT);
                 if return_waiters.is_empty() || now >= exit_time {
@@ -213,11 +217,23 @@ const LEASE_RETURN_TIMEOUT: Duration = Duration::from_millis(500);
 /// Keeps a stream of submissions from starving the sockets.
 const MAX_COMMANDS_PER_POLL: usize = 1024;
 
-/// The open sessions, each with the sender of its watch events.
 #[derive(Default)]
-struct Sessions(FxHashMap<ClientId, Option<EventSender>>);
+struct Sessions {
+    /// Each with the sender of its watch events.
+    open: FxHashMap<ClientId, Option<EventSender>>,
+    pending_closes: Vec<(ClientId, InodeId, CallScope, CloseSender)>,
+}
 
 impl Sessions {
+    fn finish_closes(&mut self, core: &ClientCore<Context>) {
+        for (client, inode, scope, sender) in std::mem::take(&mut self.pending_closes) {
+            match core.poll_close(client, inode, &scope) {
+                Some(result) => _ = sender.send(result),
+                None => self.pending_closes.push((client, inode, scope, sender)),
+            }
+        }
+    }
+
     fn handle_command(
         &mut self,
         core: &mut ClientCore<Context>,
@@ -228,11 +244,11 @@ impl Sessions {
         match command {
             Command::OpenSession(None) => {
                 core.open_session(client, ConnectionGroup::default());
-                self.0.insert(client, None);
+                self.open.insert(client, None);
             }
             Command::OpenSession(Some(WatchSession { owner, events })) => {
                 core.open_owned_session(client, ConnectionGroup::default(), owner);
-                self.0.insert(client, Some(events));
+                self.open.insert(client, Some(events));
             }
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),
@@ -246,6 +262,9 @@ impl Sessions {
                 core.submit_in_scope(now, client, call, durability, scope, context);
             }
             Command::Fsync(sender) => _ = core.submit_fsync(now, client, Context::Fsync(sender)),
+            Command::AwaitClose(inode, sender) => {
+                self.pending_closes.push((client, inode, core.start_scope(now, client), sender));
+            }
         }
     }
 
@@ -271,10 +290,10 @@ impl Sessions {
                     tracing::warn!(?operation, %failure, "no fsync reported this unsaved mutation");
                 }
                 core.abandon_session(id.client);
-                self.0.remove(&id.client);
+                self.open.remove(&id.client);
             }
             Output::Watch { client, event, .. } => {
-                if let Some(Some(sender)) = self.0.get(&client) {
+                if let Some(Some(sender)) = self.open.get(&client) {
                     sender.send_event(event);
                 }
             }

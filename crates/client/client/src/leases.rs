@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use flushline_client_core::{LeasePolicy, Response, SharedLeaseCache};
-use flushline_protocol::{Call, Durability, Errno, InodeId, Sequence, Timestamp};
+use flushline_client_core::{CachedClose, LeasePolicy, Response, SharedLeaseCache};
+use flushline_protocol::{Call, Durability, Errno, InodeId, Timestamp};
 use flushline_transport::read_clock;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -47,6 +47,12 @@ impl Client {
         self.get_io_thread().return_leases();
     }
 
+    /// Whether this client caches under leases. Whatever its [`LeasePolicy`], it does not on a node with root squash,
+    /// nor unless [`is_clock_trusted`](crate::is_clock_trusted).
+    pub fn uses_leases(&self) -> bool {
+        self.get_config().lease_policy != LeasePolicy::Never
+    }
+
     /// Returns the result of a read or an open, if the leases cover it.
     pub(crate) fn read_cache(&self, call: &Call) -> Option<Result<Response, Errno>> {
         let cache = self.get_cache()?;
@@ -67,9 +73,11 @@ impl Client {
         self.get_cache().is_some_and(|cache| cache.can_lease_existence(inode))
     }
 
-    /// Ends an open that the cache has answered. Returns the handle that must be closed, if any.
-    pub(crate) fn close_cached_file(&self, inode: InodeId) -> Option<Sequence> {
-        self.get_cache()?.close_file(self.session_id(), inode, || self.notify_core())
+    /// Ends an open that the cache has answered.
+    pub(crate) fn close_cached_file(&self, inode: InodeId) -> CachedClose {
+        self.get_cache().map_or(CachedClose::Finished, |cache| {
+            cache.close_file(self.session_id(), inode, || self.notify_core())
+        })
     }
 
     /// A stopped thread receives no recalls, and every call must report its error.

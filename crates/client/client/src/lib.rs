@@ -39,6 +39,7 @@
 mod acls;
 mod changelog;
 mod client;
+mod clock_trust;
 mod data;
 mod default_stripes;
 mod driver;
@@ -64,6 +65,7 @@ mod tree_removal;
 pub use acls::AclKind;
 pub use changelog::ChangelogReader;
 pub use client::{Client, to_file_time};
+pub use clock_trust::{TRUST_CLOCK_VARIABLE, is_clock_trusted};
 pub use default_stripes::DEFAULT_STRIPES_XATTR;
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};

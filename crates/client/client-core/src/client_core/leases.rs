@@ -14,7 +14,9 @@ use super::ClientCore;
 use crate::lease::{LeaseCache, LeaseTask};
 use crate::session::Session;
 use crate::shared::{Shared, SharedEvent, Timer};
-use crate::{CachedResult, ConnectionGroup, Failure, LeasePolicy, SharedLeaseCache};
+use crate::{
+    CachedClose, CachedResult, CallScope, ConnectionGroup, Failure, LeasePolicy, SharedLeaseCache,
+};
 
 struct Holder {
     id: HolderId,
@@ -178,10 +180,9 @@ impl<T> ClientCore<T> {
             let open = RequestId { client, sequence: handle };
             self.shared.leases.cached_opens.get(&open).filter(|opened| **opened == inode)?;
             self.shared.leases.cached_opens.remove(&open);
-            let handle =
-                self.shared.update_cache(group, |cache, _| cache.close_file(client, inode));
+            let close = self.shared.update_cache(group, |cache, _| cache.close_file(client, inode));
             self.sessions.get_open(client).allocate_id();
-            if let Some(handle) = handle.flatten() {
+            if let Some(CachedClose::Handle(handle)) = close {
                 self.run_lease_task(group, LeaseTask::CloseHandle(inode, client, handle));
             }
             (Ok(Success::Done), LogPosition::default())
@@ -207,6 +208,25 @@ impl<T> ClientCore<T> {
     pub fn share_cache(&mut self, group: ConnectionGroup) -> Option<SharedLeaseCache> {
         self.shared.leases.is_shared = self.shared.config.lease_policy != LeasePolicy::Never;
         self.shared.leases.is_shared.then(|| self.shared.get_or_create_holder(group).cache.clone())
+    }
+
+    /// Returns the result of a close that gave [`CachedClose::Pending`], or `None` while it has none. After the deadline
+    /// of `scope`, the close fails and continues in the background.
+    pub fn poll_close(
+        &self,
+        client: ClientId,
+        inode: InodeId,
+        scope: &CallScope,
+    ) -> Option<Result<(), Failure>> {
+        let is_pending = self.sessions.get(client).is_some_and(|session| {
+            let holder = self.shared.leases.holders.get(&session.group());
+            session.is_closing(inode)
+                || holder.is_some_and(|it| it.cache.lock().is_closing(client, inode))
+        });
+        match is_pending {
+            true => (scope.deadline <= self.shared.now).then_some(Err(Failure::TimedOut)),
+            false => Some(Ok(())),
+        }
     }
 
     /// Sends what a [`SharedLeaseCache`] has asked for.
@@ -289,11 +309,12 @@ impl<T> ClientCore<T> {
 
     fn run_lease_task(&mut self, group: ConnectionGroup, task: LeaseTask) {
         let (client, operation) = match task {
-            LeaseTask::Report(shard) => {
+            LeaseTask::Keepalive(_) if !self.shared.is_renewing => return,
+            LeaseTask::Report(shard) | LeaseTask::Keepalive(shard) => {
                 (self.open_holder_session(group), Operation::Statfs { shard })
             }
             LeaseTask::OpenHandle(inode, client) => {
-                if self.sessions.get(client).is_none_or(Session::is_evicted) {
+                if self.sessions.get(client).is_none_or(|it| it.is_evicted_by(inode.shard())) {
                     let result: Result<Sequence, _> = Err(false);
                     self.shared.update_cache(group, |cache, now| {
                         cache.finish_handle_request(now, (inode, client), result)
@@ -303,7 +324,10 @@ impl<T> ClientCore<T> {
                 (client, Operation::Open { inode, access: 0 })
             }
             LeaseTask::CloseHandle(inode, client, handle) => {
-                (client, Operation::Close { inode, handle })
+                if let Some(session) = self.sessions.get_mut(client) {
+                    session.close_handle(&mut self.shared, (inode, handle));
+                }
+                return;
             }
         };
         if let Some(session) = self.sessions.get_mut(client) {

@@ -12,11 +12,12 @@ use flushline_protocol::{
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::LeasePolicy;
-use super::opens::OpenKey;
+use super::opens::{CachedClose, OpenKey};
 use super::recent_keys::RecentKeys;
 use super::records::Records;
 use super::repeat_monitor::RepeatMonitor;
 use super::shard::ShardLeases;
+use crate::session::KEEPALIVE_INTERVAL;
 
 /// A hit renews the leases of its shard once they have less time left.
 const RENEWAL_MARGIN: Duration = Duration::from_millis(LEASE_DURATION.as_millis() as u64 / 2);
@@ -38,6 +39,8 @@ const MAX_ASKING_MISSES: u32 = 4;
 pub(crate) enum LeaseTask {
     /// A renewal, an acknowledgement or the return of the leases.
     Report(ShardId),
+    /// A report that only keeps the shard from taking the holder for silent, and so from ending its pins.
+    Keepalive(ShardId),
     OpenHandle(InodeId, ClientId),
     CloseHandle(InodeId, ClientId, Sequence),
 }
@@ -61,6 +64,8 @@ pub(crate) struct LeaseCache {
     tasks: VecDeque<LeaseTask>,
     /// When each file needs a handle if it is still open, ascending.
     handle_deadlines: VecDeque<(Timestamp, OpenKey)>,
+    /// It is set while the request for a handle may be pending.
+    keepalive_time: Option<Timestamp>,
     received_bytes: usize,
     buffer: Vec<u8>,
 }
@@ -98,6 +103,7 @@ impl LeaseCache {
             excluded_sessions: FxHashSet::default(),
             tasks: VecDeque::new(),
             handle_deadlines: VecDeque::new(),
+            keepalive_time: None,
             received_bytes: 0,
             buffer: Vec::new(),
         }
@@ -139,11 +145,14 @@ impl LeaseCache {
         Some((result, position))
     }
 
-    /// Returns the handle that the last close must release.
-    pub fn close_file(&mut self, client: ClientId, inode: InodeId) -> Option<Sequence> {
-        let handle = self.shards.get_mut(&inode.shard())?.opens.remove_open((inode, client));
+    pub fn close_file(&mut self, client: ClientId, inode: InodeId) -> CachedClose {
+        let close = self.get_shard(inode.shard()).opens.remove_open((inode, client));
         self.update_shard(inode.shard(), Vec::new());
-        handle
+        close
+    }
+
+    pub fn is_closing(&self, client: ClientId, inode: InodeId) -> bool {
+        self.shards.get(&inode.shard()).is_some_and(|it| it.opens.is_closing((inode, client)))
     }
 
     pub fn can_lease_existence(&self, inode: InodeId) -> bool {
@@ -368,15 +377,24 @@ impl LeaseCache {
     pub fn poll_task(&mut self, now: Timestamp) -> Option<LeaseTask> {
         while let Some((_, key)) = self.handle_deadlines.pop_front_if(|(time, _)| *time <= now) {
             if self.get_shard(key.0.shard()).opens.request_handle(key, now) {
-                return Some(LeaseTask::OpenHandle(key.0, key.1));
+                self.tasks.push_back(LeaseTask::OpenHandle(key.0, key.1));
             }
         }
+        if self.keepalive_time.take_if(|time| *time <= now).is_some() {
+            let shards = self.shards.iter().filter(|(_, leases)| leases.opens.awaits_handle());
+            self.tasks.extend(shards.map(|(&shard, _)| LeaseTask::Keepalive(shard)));
+        }
         self.needs_notification = false;
-        self.tasks.pop_front()
+        let task = self.tasks.pop_front()?;
+        if matches!(task, LeaseTask::OpenHandle(..) | LeaseTask::Keepalive(_)) {
+            self.keepalive_time.get_or_insert(now + KEEPALIVE_INTERVAL);
+        }
+        Some(task)
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.handle_deadlines.front().map(|(time, _)| *time)
+        let handle_time = self.handle_deadlines.front().map(|(time, _)| *time);
+        handle_time.into_iter().chain(self.keepalive_time).min()
     }
 
     fn get_shard(&mut self, shard: ShardId) -> &mut ShardLeases {

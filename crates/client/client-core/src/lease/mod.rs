@@ -23,6 +23,7 @@ use flushline_protocol::{
 };
 
 pub(crate) use self::cache::{LeaseCache, LeaseTask};
+pub use self::opens::CachedClose;
 
 /// Which reads ask for a lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,13 +75,13 @@ impl SharedLeaseCache {
         self.update(notify_core, |cache| cache.execute_call(now, id, call))
     }
 
-    /// Returns a handle that the caller must close, if `inode` got one and this was its last open.
+    /// Ends one open. Only the last of `inode` can leave work.
     pub fn close_file(
         &self,
         client: ClientId,
         inode: InodeId,
         notify_core: impl FnOnce(),
-    ) -> Option<Sequence> {
+    ) -> CachedClose {
         self.update(notify_core, |cache| cache.close_file(client, inode))
     }
 

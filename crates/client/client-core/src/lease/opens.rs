@@ -12,6 +12,18 @@ enum HandleState {
     Due(Timestamp),
     Requested,
     Saved(Sequence),
+    /// The file has ended, or its shard has evicted the session.
+    Unavailable,
+}
+
+/// What remains to be done after the close of a cached open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CachedClose {
+    Finished,
+    /// The caller must close this handle.
+    Handle(Sequence),
+    /// The core closes the handle that it has requested. See [`ClientCore::poll_close`](crate::ClientCore::poll_close).
+    Pending,
 }
 
 struct LeasedFile {
@@ -36,6 +48,16 @@ impl Opens {
         self.list_files_without_handle(Some(inode)).next().is_some()
     }
 
+    /// Whether an open file has yet to get its handle.
+    pub fn awaits_handle(&self) -> bool {
+        self.list_files_without_handle(None).next().is_some()
+    }
+
+    /// Whether the file was closed during the request for its handle, which is still pending.
+    pub fn is_closing(&self, key: OpenKey) -> bool {
+        self.files.get(&key).is_some_and(|file| file.open_count == 0)
+    }
+
     /// Returns whether the file was not open, so that its handle is due at `due_time`.
     pub fn add_open(&mut self, key: OpenKey, due_time: Timestamp) -> bool {
         let first = LeasedFile { open_count: 0, handle: HandleState::Due(due_time) };
@@ -44,19 +66,20 @@ impl Opens {
         file.open_count == 1 && file.handle != HandleState::Requested
     }
 
-    /// Returns the handle that the last close must release.
-    pub fn remove_open(&mut self, key: OpenKey) -> Option<Sequence> {
-        let file = self.files.get_mut(&key)?;
+    pub fn remove_open(&mut self, key: OpenKey) -> CachedClose {
+        let Some(file) = self.files.get_mut(&key) else { return CachedClose::Finished };
         file.open_count -= 1;
         if file.open_count > 0 {
-            return None;
+            return CachedClose::Finished;
         }
         self.unprotected.remove(&key);
-        match file.handle {
-            HandleState::Requested => None,
-            HandleState::Due(_) => self.files.remove(&key).and(None),
-            HandleState::Saved(handle) => self.files.remove(&key).and(Some(handle)),
-        }
+        let close = match file.handle {
+            HandleState::Requested => return CachedClose::Pending,
+            HandleState::Due(_) | HandleState::Unavailable => CachedClose::Finished,
+            HandleState::Saved(handle) => CachedClose::Handle(handle),
+        };
+        self.files.remove(&key);
+        close
     }
 
     pub fn remove_session(&mut self, client: ClientId) {
@@ -97,7 +120,7 @@ impl Opens {
     /// The file or its session has ended, so no handle can keep it.
     pub fn abandon_request(&mut self, key: OpenKey) {
         self.unprotected.remove(&key);
-        self.finish_request(key, HandleState::Due(Timestamp(u64::MAX)));
+        self.finish_request(key, HandleState::Unavailable);
     }
 
     fn finish_request(&mut self, key: OpenKey, handle: HandleState) -> bool {
@@ -114,7 +137,8 @@ impl Opens {
         let last = (inode.unwrap_or(InodeId(u64::MAX)), ClientId(u64::MAX));
         (self.files.range(first..=last))
             .filter(|(_, file)| {
-                file.open_count > 0 && !matches!(file.handle, HandleState::Saved(_))
+                file.open_count > 0
+                    && matches!(file.handle, HandleState::Due(_) | HandleState::Requested)
             })
             .map(|(key, _)| *key)
     }

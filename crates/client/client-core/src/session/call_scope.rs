@@ -16,7 +16,7 @@ type DependencyFailure = Arc<OnceLock<Failure>>;
 /// mutation by path. An operation in this scope counts as submitted at that instant.
 #[derive(Clone, Debug)]
 pub struct CallScope {
-    pub(super) deadline: Timestamp,
+    pub(crate) deadline: Timestamp,
     pub(super) dependency_limit: u64,
     dependency_failure: Option<DependencyFailure>,
 }

@@ -14,7 +14,7 @@ use super::{PendingOperation, Session};
 use crate::shared::Shared;
 use crate::{Failure, Response};
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(SESSION_TIMEOUT.as_secs() / 6);
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(SESSION_TIMEOUT.as_secs() / 6);
 
 /// The limit for each shard. The core's own requests need no credit.
 const MAX_PENDING_CLOSES: usize = 256;
@@ -35,6 +35,7 @@ pub(super) struct Handles {
     /// Has only the shards with an open handle.
     shards: BTreeMap<ShardId, ShardHandles>,
     next_keepalive: Timestamp,
+    evicting_shards: BTreeSet<ShardId>,
 }
 
 impl Handles {
@@ -43,8 +44,9 @@ impl Handles {
     }
 
     /// `shard` has evicted the session, and closes its handles.
-    pub(super) fn remove_shard(&mut self, shard: ShardId) {
+    pub(super) fn record_eviction(&mut self, shard: ShardId) {
         self.shards.remove(&shard);
+        self.evicting_shards.insert(shard);
     }
 
     fn remove_handle(&mut self, handle: Handle) {
@@ -53,7 +55,7 @@ impl Handles {
             set.remove(&handle);
         }
         if handles.open.is_empty() {
-            self.remove_shard(handle.0.shard());
+            self.shards.remove(&handle.0.shard());
         }
     }
 
@@ -90,7 +92,8 @@ impl<T> Session<T> {
             (Operation::Open { .. }, Ok(_)) if pending.state.get_provisional_reply().is_some() => {}
             (&Operation::Open { inode, .. }, Ok(&Success::Opened { handle })) => {
                 self.add_handle(shared, (inode, handle));
-                if pending.state.is_timed_out() {
+                // The lease cache also takes a late handle.
+                if pending.state.is_timed_out() && !pending.parameters.is_handle_request {
                     self.handles.abandon_handle((inode, handle));
                 }
             }
@@ -108,6 +111,34 @@ impl<T> Session<T> {
         if self.handles.shards.get(&shard).is_some_and(|handles| !handles.abandoned.is_empty()) {
             self.schedule_timer(shared, shared.now);
         }
+    }
+
+    pub(crate) fn is_evicted_by(&self, shard: ShardId) -> bool {
+        self.handles.evicting_shards.contains(&shard)
+    }
+
+    /// Closes a `handle` of the lease cache.
+    pub(crate) fn close_handle(&mut self, shared: &mut Shared<T>, key @ (inode, handle): Handle) {
+        if let Some(handles) = self.handles.shards.get_mut(&inode.shard())
+            && handles.open.contains(&key)
+        {
+            handles.closing.insert(key);
+            self.submit_internal(
+                shared,
+                Credentials::default(),
+                Operation::Close { inode, handle },
+            );
+        }
+    }
+
+    /// Whether the core has yet to close a handle of `inode`.
+    pub(crate) fn is_closing(&self, inode: InodeId) -> bool {
+        let range = (inode, Sequence(0))..=(inode, Sequence(u64::MAX));
+        self.handles.shards.get(&inode.shard()).is_some_and(
+            |ShardHandles { abandoned, closing, .. }| {
+                closing.range(range.clone()).chain(abandoned.range(range)).next().is_some()
+            },
+        )
     }
 
     pub(crate) fn has_handle(&self) -> bool {

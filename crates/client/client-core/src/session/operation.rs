@@ -36,6 +36,8 @@ pub(super) struct PendingOperation<T> {
 pub(super) struct CallParameters {
     pub shard: ShardId,
     pub is_mutation: bool,
+    /// It saves the handle of a cached open. That depends only on saved state, so it follows no other mutation.
+    pub is_handle_request: bool,
     pub latency_class: LatencyClass,
     pub job_bucket: Option<crate::job_credits::JobBucket>,
     pub durability: Durability,

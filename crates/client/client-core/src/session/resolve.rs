@@ -99,8 +99,6 @@ impl<T> Session<T> {
     ) {
         let Some(action) = pending.lease_action.take() else { return };
         let result = match resolution {
-            // The session closes the handle of an open that has timed out.
-            Resolution::Finished(_, Ok(_)) if pending.state.is_timed_out() => Err(Failure::Lost),
             Resolution::Finished(_, result) => result.as_ref().map_err(|&errno| errno.into()),
             Resolution::ProvisionalRead(_, success) => Ok(success),
             Resolution::Failed(failure) => Err(*failure),
@@ -359,6 +357,7 @@ impl<T> Session<T> {
         let sequences = self.operations.find_sequences(|pending| {
             !pending.stage.is_sent()
                 && pending.parameters.is_mutation
+                && !pending.parameters.is_handle_request
                 && pending.parameters.dependency_limit >= min_limit
         });
         // Remove all before the first pin is released, which could send one of the others.

@@ -116,7 +116,7 @@ impl<T> PendingOperation<T> {
 
     fn select_predecessor(&self, sequence: Sequence, window: &MutationWindow) -> Option<Sequence> {
         let predecessor = match self.state.get_provisional_reply() {
-            _ if self.is_sent_as_cancellation() => None,
+            _ if self.is_sent_as_cancellation() || self.parameters.is_handle_request => None,
             Some(reply) => {
                 let key = (reply.position, sequence);
                 window.replay_order[..window.replay_order.partition_point(|other| *other < key)]
@@ -429,7 +429,7 @@ impl<T> Session<T> {
             Refusal::Evicted | Refusal::OwnerEvicted(_) | Refusal::Fenced => {
                 shared.is_fenced |= reason == Refusal::Fenced;
                 shared.leader_mut(shard).discard_saved_lsn();
-                self.handles.remove_shard(shard);
+                self.handles.record_eviction(shard);
                 self.evict_session(shared, sequence);
             }
             // The replica's map is stale, and an earlier attempt may have begun elsewhere.

@@ -1,6 +1,6 @@
 //! The lease cache, against a leader that sends grants and recalls in any order.
 
-use flushline_client_core::{ConnectionGroup, LeasePolicy};
+use flushline_client_core::{CachedClose, ConnectionGroup, LeasePolicy};
 use flushline_namespace::value::encode_inode;
 use flushline_protocol::{
     AttributeChanges, Attributes, Call, Child, Credentials, DirectoryEntry, Errno, FileKind,
@@ -15,6 +15,7 @@ const SHARD: ShardId = ShardId(0);
 const DIRECTORY: InodeId = InodeId::new(SHARD, 1);
 const FILE: InodeId = InodeId::new(SHARD, 7);
 const OPEN: Operation = Operation::Open { inode: FILE, access: 4 };
+const HANDLE_REQUEST: Operation = Operation::Open { inode: FILE, access: 0 };
 
 fn build_stamp(number: u64) -> LeaseStamp {
     LeaseStamp { term: Term(1), number }
@@ -389,4 +390,79 @@ fn return_ends_all_leases_and_is_repeated_for_a_late_grant() {
     assert!(!cache.has_leases());
     assert_eq!(fixture.read_cached_size(FILE), None);
     assert_eq!(fixture.execute_read().mode, ReplyMode::Sync);
+}
+
+/// HANG-102 and LOSS-81.
+#[test]
+fn handle_request_follows_no_provisional_mutation() {
+    for shard in [0, 1] {
+        let (mut fixture, read) = Fixture::with_leases(build_listing());
+        fixture.open_cached_file();
+        fixture.execute_provisional(shard);
+        fixture.send_recall(&read, [1, 2], LeaseObject::Existence(FILE));
+        let [open] = fixture.take_requests();
+        assert_eq!((open.call.operation, open.after), (HANDLE_REQUEST, None));
+    }
+}
+
+/// LOSS-81.
+#[test]
+fn only_the_eviction_by_its_own_shard_ends_a_cached_open() {
+    for shard in [0, 1] {
+        let (mut fixture, read) = Fixture::with_leases(build_listing());
+        fixture.open_cached_file();
+        fixture.submit_sync(build_read(shard));
+        let [refused] = fixture.take_requests();
+        fixture.send_refusal(&refused, Refusal::Evicted);
+        fixture.send_recall(&read, [1, 2], LeaseObject::Existence(FILE));
+        let [request] = fixture.take_requests();
+        assert_eq!(request.call.operation == HANDLE_REQUEST, shard == 1);
+    }
+}
+
+/// LOSS-81.
+#[test]
+fn holder_reports_until_its_handle_is_saved_and_keeps_a_late_one() {
+    let (mut fixture, _) = Fixture::with_leases(build_listing());
+    let cached_handle = fixture.open_cached_file();
+    let (mut open, mut report_count) = (None, 0);
+    for _ in 0..950 {
+        fixture.advance_ms(100);
+        for request in fixture.take_all_requests() {
+            if request.call.operation == HANDLE_REQUEST {
+                open = Some(request);
+            } else {
+                assert_eq!(get_lease_request(&request).action, LeaseAction::Acknowledge);
+                fixture.send_success(&request);
+                report_count += 1;
+            }
+        }
+    }
+    let open = open.unwrap();
+    assert_eq!((report_count, &open.mode), (9, &ReplyMode::Cancel));
+    let handle = open.id.sequence;
+    fixture.send_reply(&open, Outcome::Succeeded(Success::Opened { handle }));
+    fixture.advance_ms(2000);
+    fixture.take_requests::<0>();
+    fixture.read_cache(Operation::Close { inode: FILE, handle: cached_handle });
+    let [close] = fixture.take_requests();
+    assert_eq!(close.call.operation, Operation::Close { inode: FILE, handle });
+}
+
+/// OTHER-80.
+#[test]
+fn close_during_the_handle_request_ends_with_the_close_of_that_handle() {
+    let (mut fixture, _) = Fixture::with_leases(build_listing());
+    let cache = fixture.core.share_cache(ConnectionGroup::default()).unwrap();
+    fixture.open_cached_file();
+    fixture.advance_ms(1000);
+    let [open] = fixture.take_requests();
+    assert_eq!(cache.close_file(CLIENT, FILE, || {}), CachedClose::Pending);
+    let scope = fixture.core.start_scope(fixture.now, CLIENT);
+    assert_eq!(fixture.core.poll_close(CLIENT, FILE, &scope), None);
+    fixture.send_reply(&open, Outcome::Succeeded(Success::Opened { handle: open.id.sequence }));
+    let [close] = fixture.take_requests();
+    assert_eq!(fixture.core.poll_close(CLIENT, FILE, &scope), None);
+    fixture.send_success(&close);
+    assert_eq!(fixture.core.poll_close(CLIENT, FILE, &scope), Some(Ok(())));
 }

@@ -53,6 +53,9 @@ impl Cluster {
         let directory = ClusterDirectory::new(directory.as_ref());
         let topology = directory.load_topology()?;
         let connector = directory.load_client_connector()?;
+        // The process may change its working directory before it reads these files again.
+        let directory =
+            std::path::absolute(directory.path()).map_or(directory, ClusterDirectory::new);
         Ok(Self { topology, connector, directory: Some(directory) })
     }
 
@@ -66,7 +69,9 @@ impl Cluster {
         let (shard_count, replica_count) =
             (self.topology.open_shard_count(), self.topology.replica_count());
         let config = Config::new(shard_count, replica_count, self.generate_client_id());
-        Config { lease_policy: LeasePolicy::OnRepeat, job: crate::read_job_tag(), ..config }
+        let lease_policy =
+            if crate::is_clock_trusted() { LeasePolicy::OnRepeat } else { LeasePolicy::Never };
+        Config { lease_policy, job: crate::read_job_tag(), ..config }
     }
 }
 

@@ -378,6 +378,9 @@ impl Dispatcher {
         let invocation = Invocation {
             version: self.version,
             lacks_id,
+            // Only a client's own calls have no time.
+            is_handle_request: matches!(call.operation, Operation::Open { .. })
+                && call.time == FileTime::default(),
             is_async: durability == Durability::Async,
             ..self.build_invocation(id, session_index, &call.operation, time, schedule_delay)
         };

@@ -22,6 +22,8 @@ pub(crate) struct Invocation {
     pub is_async: bool,
     /// Its client has yet to assign the id of its new inode.
     pub lacks_id: bool,
+    /// Its client saves the handle of a cached open by itself. That follows no provisional mutation.
+    pub is_handle_request: bool,
     pub version: HistoryVersion,
     /// The origin. It means nothing for an fsync.
     pub shard: ShardId,
@@ -77,6 +79,7 @@ impl Invocation {
             is_mutation,
             is_async: false,
             lacks_id: false,
+            is_handle_request: false,
             version: Default::default(),
             shard,
             other_shard,

@@ -146,7 +146,7 @@ impl Outcome {
 fn check_pair(first: &Outcome, second: &Outcome, findings: &mut Findings) {
     let (shard, provisional) = (second.operation.invocation.shard, second.operation.provisional);
     let is_same_shard = shard == first.operation.invocation.shard;
-    let reason = if second.position.is_none() {
+    let reason = if second.position.is_none() || second.operation.invocation.is_handle_request {
         return;
     } else if first.is_lost {
         "is saved although that one is lost"
