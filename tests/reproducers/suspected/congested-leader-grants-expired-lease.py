@@ -1,5 +1,4 @@
 # Bug: WRONG-100
-# Expected failure: [1-9][0-9]* stale reads
 # Race: the first request of a session must miss the leader's block cache, and no second copy may follow it
 # Seconds: 45
 # Cores: 4

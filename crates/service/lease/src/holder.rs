@@ -27,6 +27,8 @@ pub struct Holder {
     pub expiry: Timestamp,
     /// The arrival of its latest request, which follows the `sent_at` of every grant.
     pub request_time: Timestamp,
+    /// The latest `sent_at` of those requests, on the holder's clock.
+    pub sent_at: Timestamp,
     /// When it is forgotten, unless it sends a request.
     pub silence_deadline: Timestamp,
     pub connection: Option<ConnectionId>,

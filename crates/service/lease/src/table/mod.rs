@@ -142,6 +142,7 @@ impl LeaseTable {
         }
         let Some(holder) = self.holders.get_mut(&id) else { return };
         (holder.request_time, holder.silence_deadline) = (self.now, self.now + SESSION_TIMEOUT);
+        holder.sent_at = holder.sent_at.max(request.sent_at);
         holder.add_session(client);
         let has_moved = holder.connection.replace(connection) != Some(connection);
         if !holder.has_pending_recall() {
@@ -169,11 +170,14 @@ impl LeaseTable {
         }
     }
 
-    /// Whether `holder` may be renewed now. The other methods for grants require that.
-    pub fn is_renewable(&self, holder: HolderId) -> bool {
+    /// Whether `request` may renew its holder now. The other methods for grants require that. A lease counts from
+    /// the arrival of a request, so [`Self::handle_request`] must have taken this one or a later one.
+    pub fn is_renewable(&self, request: &LeaseRequest) -> bool {
         self.is_loaded
-            && self.holders.get(&holder).is_some_and(|holder| {
-                !holder.has_pending_recall() && self.now < holder.silence_deadline
+            && self.holders.get(&request.holder).is_some_and(|holder| {
+                !holder.has_pending_recall()
+                    && self.now < holder.silence_deadline
+                    && request.sent_at <= holder.sent_at
             })
     }
 

@@ -316,6 +316,18 @@ mod tests {
         assert_eq!(records.measure_wait(Term(3)), LEADER_LEASE_DURATION);
     }
 
+    /// WRONG-100.
+    #[test]
+    fn only_a_request_whose_arrival_is_recorded_renews_its_holder() {
+        let (mut table, holder) = (Records::default().load_table(Term(1)), HolderId(1));
+        grant_inodes(&mut table, holder, 1);
+        let (acknowledged, action) = (Default::default(), LeaseAction::Renew);
+        let request = LeaseRequest { holder, acknowledged, sent_at: Timestamp(1), action };
+        assert!(!table.is_renewable(&request));
+        table.handle_request(ConnectionId(1), ClientId(1), &request);
+        assert!(table.is_renewable(&request));
+    }
+
     #[test]
     fn full_table_frees_the_leases_of_lapsed_holders_and_then_of_the_largest() {
         let limits = [(LimitName::LeasedObjects, 40.try_into().unwrap())].into();

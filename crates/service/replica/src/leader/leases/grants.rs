@@ -236,7 +236,7 @@ impl LeaseManager<'_> {
         if !matches!(request.action, LeaseAction::Renew | LeaseAction::Acquire { .. })
             || operation.is_mutation()
             || matches!(operation, Operation::Fsync { .. } | Operation::Unwatch { .. })
-            || !self.state.leases.is_renewable(request.holder)
+            || !self.state.leases.is_renewable(request)
             || !self.context.node.is_serving()
             || self.state.rollback_detector.find_rollback().is_some()
             || self.state.load_session(self.context, attempt.request.id.client)?.is_evicted
@@ -276,7 +276,7 @@ impl LeaseManager<'_> {
             return Dependency::None;
         };
         let may_grant =
-            self.state.leases.is_renewable(holder) && effects.len() <= MAX_OWN_CHANGE_EFFECTS;
+            self.state.leases.is_renewable(request) && effects.len() <= MAX_OWN_CHANGE_EFFECTS;
         let mut builder = self.create_builder(attempt, request);
         let is_built = may_grant && builder.add_own_change(effects, suspended).is_ok();
         let mut parts = builder.parts;
