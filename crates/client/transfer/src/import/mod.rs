@@ -96,12 +96,14 @@ fn reject_duplicates(entries: &[Entry]) -> Result<(), TransferError> {
     let records = entries.iter().filter(|entry| {
         matches!(entry.content, EntryContent::Inode { .. } | EntryContent::HardLink(_))
     });
-    match records.map(|entry| &entry.path).duplicates().find(|path| !path.is_empty()) {
-        Some(path) => {
-            Err(TransferError::from_source(quote_path(path), "the source has this path twice"))
-        }
+    match records.map(|entry| &entry.path).duplicates().next() {
+        Some(path) => Err(build_duplicate_error(path)),
         None => Ok(()),
     }
+}
+
+fn build_duplicate_error(path: &[u8]) -> TransferError {
+    TransferError::from_source(quote_path(path), "the source has this path twice")
 }
 
 async fn send_entries(

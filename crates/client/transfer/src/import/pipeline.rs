@@ -153,7 +153,9 @@ impl<'a> Pipeline<'a> {
             let (is_directory, is_unfinished) = (entry.is_directory(), entry.is_unfinished_root());
             match entry.content {
                 EntryContent::Inode { mut inode, stripe_count } if entry.path.is_empty() => {
-                    if stripe_count > 1 && stripe_count != self.root_id.stripe_count() {
+                    if self.root.is_some() {
+                        return Err(super::build_duplicate_error(&entry.path));
+                    } else if stripe_count > 1 && stripe_count != self.root_id.stripe_count() {
                         let message = format!(
                             "expected a destination with {stripe_count} stripes, or this entry first and no destination"
                         );
@@ -469,10 +471,7 @@ impl<'a> Pipeline<'a> {
         let hash = xxh3_128(entry.name.as_bytes());
         let key = (entry.parent.0, (hash >> u64::BITS) as u64, hash as i64);
         if names.find_path(key)?.is_some() {
-            return Err(TransferError::from_source(
-                quote_path(path),
-                "the source has this path twice",
-            ));
+            return Err(super::build_duplicate_error(path));
         }
         Ok(names.insert_path(key, &[])?)
     }
