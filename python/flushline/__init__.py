@@ -1,7 +1,7 @@
 """The Flushline client. docs/manual/bindings.md introduces it, and docs/spec/semantics.md specifies each operation.
 
-A failure raises `OSError`. After `ETIMEDOUT` or `ESHUTDOWN`, the outcome of a mutation is unknown,
-and `Client.fsync` tells it.
+A failure raises `OSError`. After `ETIMEDOUT` or `ESHUTDOWN`, the outcome of a mutation is unknown.
+For a change of the namespace, `Client.fsync` tells it.
 Threads may share a client, and their calls run in parallel. A child process must connect again.
 """
 

@@ -1,12 +1,11 @@
 # Bug: WRONG-107
-# Expected failure: the record has the size and link count
 # Seconds: 3
 # Cores: 1
 """A Python consumer reads the `setattr` record of a chmod of a striped directory with 10 subdirectories.
 
 The control uses an ordinary directory.
 
-Expected: the record's `inode` is the directory's state after the change, or is absent, or is marked as one stripe.
+Expected: the record's `inode` is the directory's state after the change.
 """
 
 import flushline
@@ -25,8 +24,6 @@ def shows_bug():
         with client.open_changelog("index") as reader:
             change = list(reader)[-1]
         assert change.operation == "setattr", change
-        if change.inode is None or any("stripe" in name or name == "related" for name in change._fields + change.inode._fields):
-            return False
         actual, expected = ((it.size, it.link_count) for it in (change.inode, client.stat("/directory")))
         if actual != expected:
             print(f"the record has the size and link count {actual}, but the directory has {expected}")

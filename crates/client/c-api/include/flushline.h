@@ -2,7 +2,7 @@
  * each operation.
  *
  * - A function that returns int gives a negative errno on failure. ETIMEDOUT and ESHUTDOWN leave the outcome of a
- *   mutation unknown, and flushline_fsync tells it. NULL for a required pointer gives EINVAL.
+ *   mutation unknown. For a change of the namespace, flushline_fsync tells it. NULL for a required pointer gives EINVAL.
  * - Each call blocks until it has its result, also across a failover. Any number of threads may share a client, but
  *   only one at a time may use a listing, a file or flushline_read_change.
  * - A child of fork must connect again. Its calls on an inherited object fail with ECHILD.
@@ -172,7 +172,7 @@ typedef struct flushline_change {
     uint64_t new_parent;
     const char *new_name;
     uint64_t replaced;
-    flushline_attributes inode; /* The state after the change. */
+    flushline_attributes inode; /* The state after the change. A striped directory has it only if all its stripes changed. */
     const flushline_xattr *xattrs; /* All those of `inode`, or NULL if they have not changed. */
     size_t xattr_count;
 } flushline_change;

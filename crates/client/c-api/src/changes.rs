@@ -58,7 +58,7 @@ impl<'a> ChangeBuffer<'a> {
             new_parent,
             new_name,
             replaced: record.replaced.map_or(0, |id| id.0),
-            inode: record.inode.as_ref().map(|inode| inode.attributes.into()).unwrap_or_default(),
+            inode: record.compute_attributes().map(Into::into).unwrap_or_default(),
             xattrs: match pairs {
                 Some(_) => self.store_array(&xattrs)?,
                 None => Array(std::ptr::null()),

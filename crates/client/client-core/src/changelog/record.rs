@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use flushline_namespace::{decode_import_count, merge_attributes};
 use flushline_protocol::{
-    CallSummary, Change, ChangelogEntry, Child, FileKind, InodeId, InodeState, Name, OperationKind,
-    ShardId,
+    Attributes, CallSummary, Change, ChangelogEntry, Child, FileKind, InodeId, InodeState, Name,
+    OperationKind, ShardId,
 };
 use serde::Serialize;
 
@@ -70,6 +71,21 @@ impl ChangelogRecord {
             shard,
             gap_shards,
         }
+    }
+
+    /// Returns the attributes of `id` after the change. For a striped directory, that needs the states of all stripes.
+    pub fn compute_attributes(&self) -> Option<Attributes> {
+        let inode = self.inode.as_ref()?;
+        // A removed directory has only one stripe.
+        if !inode.id.is_striped() || inode.link_count == 0 {
+            return Some(inode.attributes);
+        }
+        let find_state =
+            |id| std::iter::once(inode).chain(&self.related_inodes).find(|it| it.id == id);
+        let states = inode.id.iter_stripes().map(find_state).collect::<Option<Vec<_>>>()?;
+        let import_counts = states.iter().map(|state| decode_import_count(&state.symlink_target));
+        let stripes = Vec::from_iter(states.iter().map(|state| state.attributes));
+        Some(merge_attributes(&stripes, import_counts.fold(0, i64::wrapping_add)))
     }
 
     /// Requires at least one shard.
@@ -163,6 +179,8 @@ pub(super) fn append_records(
     }
     for (entry, child) in added_entries {
         let (inode, is_new) = changes.take_inode(child.id).unzip();
+        // One import can add several names of an inode.
+        let inode = inode.or_else(|| records.iter().rfind(|it| it.id == child.id)?.inode.clone());
         let kind =
             if is_new == Some(true) { get_creation_kind(child.kind) } else { ChangeKind::Link };
         records.push_back(ChangelogRecord {
