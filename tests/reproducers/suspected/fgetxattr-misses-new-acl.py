@@ -1,5 +1,4 @@
 # Bug: WRONG-109
-# Expected failure: [1-9][0-9]* of 50 calls of fgetxattr miss the ACL
 # Race: the other client's setxattr must return within 10 ms after the fstat
 # Seconds: 10
 # Cores: 1

@@ -203,14 +203,21 @@ impl Operation {
 
     /// Whether a node with root squash may send it as root. The client core sends most of these by itself,
     /// and they check no permission. A mount needs the other two, which reveal no name and no extended attribute.
+    /// A mkdir needs the default stripe count, also of a directory that its caller may not read.
     pub fn is_exempt_from_squash(&self) -> bool {
         use OperationKind::*;
+        if let Self::Getxattr { name, .. } = self {
+            return name == DEFAULT_STRIPES_XATTR;
+        }
         matches!(
             self.kind(),
             Statfs | Fsync | Unwatch | Close | GrantIds | LookupParent | GetDeleted
         )
     }
 }
+
+/// The extended attribute of a directory that holds its default stripe count, in decimal.
+pub const DEFAULT_STRIPES_XATTR: &[u8] = b"user.flushline.stripes";
 
 /// What every shard stores about a credential.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,12 +7,12 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use flushline_client_core::{DirectoryPlacer, RecentMap};
-use flushline_protocol::{Credentials, Errno, InodeId, MAX_STRIPE_COUNT, Operation, Success};
+use flushline_protocol::{
+    Credentials, DEFAULT_STRIPES_XATTR, Errno, InodeId, MAX_STRIPE_COUNT, Operation, Success,
+};
 
 use crate::{Client, Error, Result, XattrMode};
 
-/// The extended attribute of a directory that holds its default stripe count, in decimal.
-pub const DEFAULT_STRIPES_XATTR: &[u8] = b"user.flushline.stripes";
 const MAX_AGE: Duration = Duration::from_secs(1);
 /// One caller repeats the reads for an older count, while the others still use it.
 const REFRESH_AGE: Duration = Duration::from_millis(500);

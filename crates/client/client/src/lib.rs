@@ -66,7 +66,6 @@ pub use acls::AclKind;
 pub use changelog::ChangelogReader;
 pub use client::{Client, to_file_time};
 pub use clock_trust::{TRUST_CLOCK_VARIABLE, is_clock_trusted};
-pub use default_stripes::DEFAULT_STRIPES_XATTR;
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};
 pub use event_queue::MAX_QUEUED_WATCH_EVENTS;
@@ -79,10 +78,10 @@ pub use flushline_client_core::{
 pub use flushline_namespace::{Acl, AclEntry, AclTag};
 pub use flushline_protocol::DATA_DIRECTORY_PREFIX;
 pub use flushline_protocol::{
-    AttributeChanges, Attributes, Child, Credentials, DATA_BLOCK_BYTES, DirectoryEntry, Durability,
-    Errno, FileKind, FileTime, InodeId, JobTag, LAYOUT_XATTR, MAX_STRIPE_COUNT, Name, Notice,
-    Operation, Permissions, ReportedSize, ShardId, SizeReport, Success, TimeChange, XattrMode,
-    to_block_count,
+    AttributeChanges, Attributes, Child, Credentials, DATA_BLOCK_BYTES, DEFAULT_STRIPES_XATTR,
+    DirectoryEntry, Durability, Errno, FileKind, FileTime, InodeId, JobTag, LAYOUT_XATTR,
+    MAX_STRIPE_COUNT, Name, Notice, Operation, Permissions, ReportedSize, ShardId, SizeReport,
+    Success, TimeChange, XattrMode, to_block_count,
 };
 pub use flushline_protocol::{ChangelogCursor, ChangelogStatus, InodeState};
 pub use flushline_protocol::{FileLock, HeldFileLock, LockFamily, LockRange};

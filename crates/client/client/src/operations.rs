@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use flushline_client_core::AUTOMATIC_ID;
 use flushline_protocol::{
-    AttributeChanges, Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId,
-    MAX_PAGE_ENTRIES, Name, Operation, Permissions, ShardId, Success, XattrMode,
+    AttributeChanges, Attributes, Child, DEFAULT_STRIPES_XATTR, DirectoryEntry, Errno, FileKind,
+    InodeId, MAX_PAGE_ENTRIES, Name, Operation, Permissions, ShardId, Success, XattrMode,
 };
 use futures_util::future::try_join_all;
 
-use crate::default_stripes::{DEFAULT_STRIPES_XATTR, parse_stripe_count};
+use crate::default_stripes::parse_stripe_count;
 use crate::{Client, Error, Failure, Layout, Result};
 
 /// The result of a successful mutation.

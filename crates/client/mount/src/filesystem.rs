@@ -252,13 +252,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyAttr,
     ) {
         let (state, thread) = (self.state.clone(), request.into());
-        let uid = request.uid();
         let operation = self.add_object_status(async move {
             if handle.is_none() {
                 state.report_before_stat(thread, node).await;
             }
-            let attributes = state.get_attributes(thread, node).await?;
-            Ok(attributes.inspect(|attributes| state.begin_acl_check(thread, uid, attributes)))
+            state.get_attributes(thread, node).await
         });
         let (state, send_attributes) = (self.state.clone(), self.send_attributes(false));
         self.state.spawn_request(
@@ -368,14 +366,13 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let state = self.state.clone();
         self.spawn_new_entry(
             request,
             parent,
             name,
             reply,
             move |client, parent, name| async move {
-                let (client, mode) = state.apply_umask(client, to_node(parent), mode, umask);
+                let (client, mode) = (client.with_umask(umask.bits()), mode.bits());
                 client.mknod(parent, name, to_file_kind(kind), mode, device).await
             },
         );
@@ -392,14 +389,13 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let state = self.state.clone();
         self.spawn_new_entry(
             request,
             parent,
             name,
             reply,
             move |client, parent, name| async move {
-                let (client, mode) = state.apply_umask(client, to_node(parent), mode, umask);
+                let (client, mode) = (client.with_umask(umask.bits()), mode.bits());
                 client.mkdir(parent, name, mode, None).await
             },
         );
@@ -505,7 +501,7 @@ impl fuser::Filesystem for Filesystem {
         let (id, thread, location) =
             (request.request_id(), request.into(), to_location(parent, name));
         let operation = split_io_error(async move {
-            let (client, mode) = state.apply_umask(client?, parent, mode, umask);
+            let (client, mode) = (client?.with_umask(umask.bits()), mode.bits());
             let location = location.map_err(Error::from)?;
             state.create_file(&client, id, thread, location, mode, flags).await
         });
@@ -820,9 +816,7 @@ impl fuser::Filesystem for Filesystem {
     ) {
         if get_internal_attributes(node).is_some() {
             return reply.error(fuser::Errno::ENODATA);
-        } else if let Some(errno) =
-            self.state.find_acl_error(request.into(), node, name.as_encoded_bytes())
-        {
+        } else if let Err(errno) = self.state.check_acl_support(name.as_encoded_bytes()) {
             return reply.error(fuser::Errno::from_i32(errno as i32));
         }
         let (state, name) = (self.state.clone(), to_bytes(name));

@@ -24,7 +24,6 @@ use crate::internal::InternalThread;
 use crate::internal::data_calls::DataCalls;
 use crate::kernel::{Kernel, Location, Node};
 use crate::mountpoint::Mountpoint;
-use crate::operations::acls::AclChecks;
 use crate::operations::directory::DirectoryStream;
 use crate::operations::name_log::{LogBudget, create_file_permits};
 use crate::receivers::Receivers;
@@ -61,7 +60,6 @@ struct Shared {
 pub(crate) struct Tables {
     last_handle: u64,
     handles: FxHashMap<u64, Handle>,
-    pub acl_checks: AclChecks,
     pub data_users: FxHashMap<FileHandle, DataUser>,
     /// The files whose saved size may be outdated, by their address.
     pub changed_files: FxHashMap<usize, Arc<DataFile>>,

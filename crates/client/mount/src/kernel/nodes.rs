@@ -57,8 +57,6 @@ pub(crate) struct Node {
     pub creator: Option<ThreadId>,
     /// The thread whose next setattr must also remove the file's capability. It holds the inode's lock.
     pub capability_remover: Option<ThreadId>,
-    /// It stays set, because replies can overtake each other.
-    pub has_shown_acl: bool,
     /// Present once a mount with a data directory has used the contents.
     pub data: Option<Arc<DataFile>>,
 }
@@ -79,14 +77,12 @@ impl Node {
             deleted: None,
             creator: None,
             capability_remover: None,
-            has_shown_acl: attributes.has_acl(),
             data: None,
         }
     }
 
     fn record_attributes(&mut self, attributes: Attributes) {
         self.attribute_copy.record_change(&self.last_attributes, &attributes);
-        self.has_shown_acl |= attributes.has_acl();
         self.last_attributes = attributes;
     }
 }

@@ -215,7 +215,7 @@ impl MountState {
         value: Bytes,
         mode: XattrMode,
     ) -> Result<(), Error> {
-        self.prepare_acl_change(node, &name)?;
+        self.check_acl_support(&name)?;
         if name == CAPABILITY_XATTR {
             self.reset_capability_check(node);
         }

@@ -5,7 +5,9 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 
-use flushline_client::{Child, Client, DirectoryEntry, Errno, Error, FileKind, InodeId};
+use flushline_client::{
+    Child, Client, Credentials, DirectoryEntry, Errno, Error, FileKind, InodeId,
+};
 use flushline_protocol::MAX_PAGE_ENTRIES;
 use fuser::{FileHandle, ReplyDirectory};
 use futures_util::future::{OptionFuture, join};
@@ -60,8 +62,10 @@ impl DirectoryStream {
             Some(self.names.read_name(offset).map_err(report_log_error)?.ok_or(Errno::EINVAL)?)
         };
         let limit = entry_count.clamp(1, MAX_PAGE_ENTRIES as usize) as u32;
+        // Under root squash, `client` is the caller, who may lack the permission to search.
+        let root_client = client.with_caller(Credentials::default());
         let parent =
-            OptionFuture::from(after.is_none().then(|| client.lookup_parent(self.directory)));
+            OptionFuture::from(after.is_none().then(|| root_client.lookup_parent(self.directory)));
         let (parent, page) =
             join(parent, client.readdir(self.directory, after.clone(), limit)).await;
         self.parent = parent.transpose()?.unwrap_or(self.parent);

@@ -74,7 +74,8 @@ impl MountState {
         client: &Client,
         node: INodeNo,
     ) -> Result<FileHandle, Error> {
-        if client.caller().uid != 0 {
+        let client = if client.caller().uid == 0 { &self.switch_to_root(client) } else { client };
+        if client.get_stated_caller().uid != 0 {
             ignore_missing(client.readdir(to_inode(node), None, 1).await)?;
         }
         let stream = DirectoryStream::new(to_inode(node), self.get_log_budget());
