@@ -131,6 +131,12 @@ pub(crate) fn digest_entries(first_chunk: &[Entry], default_time: FileTime) -> V
         |mut entry| {
             let EntryContent::Inode { inode, .. } = &mut entry.content else { return None };
             inode.attributes.atime = FileTime(0);
+            // An import that an earlier release began must resume, and that gave such a file no blocks.
+            if inode.attributes.block_count() > 0
+                && !inode.xattrs.contains_key(flushline_protocol::LAYOUT_XATTR)
+            {
+                inode.attributes.device = 0;
+            }
             if inode.attributes.mtime == default_time {
                 inode.attributes.mtime = FileTime(0);
             }

@@ -384,10 +384,12 @@ impl TreeReader<'_> {
             gid: metadata.gid(),
             link_count: metadata.nlink().try_into().unwrap_or(u32::MAX),
             size: metadata.size(),
-            device: metadata
-                .rdev()
-                .try_into()
-                .map_err(|_| io::Error::other("the device number exceeds 32 bits"))?,
+            device: match kind {
+                // Some filesystems count no blocks for small files, or before their writeback.
+                FileKind::File => flushline_protocol::to_block_count(metadata.size()),
+                _ => (metadata.rdev().try_into())
+                    .map_err(|_| io::Error::other("the device number exceeds 32 bits"))?,
+            },
             ..BLANK_ATTRIBUTES
         }));
         if kind == FileKind::Symlink {

@@ -159,7 +159,9 @@ impl<V: View> Context<'_, V> {
             FileKind::File => {
                 require(size <= MAX_FILE_BYTES, Errno::EFBIG)?;
                 attributes.size = size;
-                if given.xattrs.contains_key(LAYOUT_XATTR) {
+                if given.xattrs.contains_key(LAYOUT_XATTR)
+                    || device == flushline_protocol::to_block_count(size)
+                {
                     attributes.device = device;
                 }
             }

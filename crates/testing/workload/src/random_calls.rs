@@ -344,7 +344,8 @@ impl Generator {
         let [atime, mtime, ctime] = [(); 3].map(|()| FileTime(random.next_u64() as i64));
         let size =
             if random.sample_bool(0.05) { MAX_FILE_BYTES + 1 } else { random.next_u64() >> 1 };
-        let (mode, link_count, device) = (sample_mode(random), 5, 9);
+        let (mode, link_count, device) =
+            (sample_mode(random), 5, if size % 2 == 0 { 9 } else { u32::MAX });
         let mut inode = Inode::from(Attributes {
             id,
             kind,

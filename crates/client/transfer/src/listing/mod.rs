@@ -350,6 +350,12 @@ impl Record {
                 return Err("`xattrs`: expected each name once".into());
             }
         }
+        // The service would drop any other count, and the missing contents would read as zeros.
+        if inode.attributes.block_count() > 0
+            && !inode.xattrs.contains_key(flushline_protocol::LAYOUT_XATTR)
+        {
+            inode.attributes.device = flushline_protocol::to_block_count(inode.attributes.size);
+        }
         let mtime_ns = self.mtime.map_or(defaults.mtime.0.into(), |time| time.0);
         let atime_ns = self.atime.map_or(mtime_ns, |time| time.0);
         let (inode, omission) = SourceInode { inode, atime_ns, mtime_ns }.apply_limits(

@@ -206,13 +206,15 @@ fn build_record(fields: &Captures) -> Result<Record, String> {
     let filesystem = parse_number(fields, "filesystem")?.unwrap_or(0);
     let has_one_link = parse_number(fields, "links")? == Some(1u64);
     let inode = parse_number(fields, "inode")?.filter(|inode| *inode != 0 && !has_one_link);
+    let size = parse_number(fields, "size")?;
     Ok(Record {
         path: Text(fields["path"].to_vec()),
         kind: Kind::Inode(kind),
         mode: mode.map(|mode| Mode(mode & 0o7777)),
         uid: parse_number(fields, "uid")?.map(Integer),
         gid: parse_number(fields, "gid")?.map(Integer),
-        size: parse_number(fields, "size")?.map(Integer),
+        size: size.map(Integer),
+        block_count: size.map(|size| Integer(u32::from(size > 0))),
         atime: parse_field(fields, "atime", parse_floored_seconds)?.map(Seconds),
         mtime: parse_field(fields, "mtime", parse_floored_seconds)?.map(Seconds),
         target: target.map(|target| Text(target.as_bytes().to_vec())),

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::Errno::*;
 use flushline_protocol::{
-    Attributes, Child, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, LAYOUT_XATTR,
-    MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, PROJECT_XATTR, ShardId, Success,
+    Attributes, Child, DATA_BLOCK_BYTES, FileKind, ImportedEntry, ImportedInode, Inode, InodeId,
+    LAYOUT_XATTR, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, PROJECT_XATTR, ShardId,
+    Success,
 };
 use rustc_hash::FxHashSet;
 
@@ -173,7 +174,9 @@ impl Evaluation<'_> {
             inode.xattrs.insert(name.clone(), value.clone());
         }
         check_xattr_size(&inode)?;
-        if start_truncation_count(&mut inode) {
+        let covers_size = kind == FileKind::File
+            && u64::from(device) == size.div_ceil(DATA_BLOCK_BYTES).min(u32::MAX.into());
+        if start_truncation_count(&mut inode) || covers_size {
             inode.attributes.device = device;
         }
         Ok(inode)
