@@ -5,8 +5,9 @@ use std::io::{self, BufRead, Read, stdin};
 use std::time::{Duration, SystemTime};
 
 use flushline_client::{
-    Attributes, Client, Errno, Error, FinalSymlink, Layout, LockHandle, MAX_QUEUED_WATCH_EVENTS,
-    Mutation, OpenFile, ReportedSize, SizeReport, Watcher, XattrMode, to_file_time,
+    Attributes, Client, Errno, Error, Failure, FinalSymlink, Layout, LockHandle, LockRange,
+    MAX_QUEUED_WATCH_EVENTS, Mutation, OpenFile, ReportedSize, SizeReport, Watcher, XattrMode,
+    to_file_time,
 };
 use futures_util::FutureExt;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
@@ -149,7 +150,7 @@ fn read_lines() -> impl Iterator<Item = InputLine> {
 struct Handles {
     last_handle: u64,
     files: BTreeMap<u64, OpenFile>,
-    locks: BTreeMap<u64, LockHandle>,
+    locks: BTreeMap<u64, (LockHandle, LockRange)>,
     watchers: BTreeMap<u64, Watcher>,
 }
 
@@ -174,7 +175,7 @@ impl Handles {
                     file.try_lock(lock).await?
                 }
                 self.last_handle += 1;
-                self.locks.insert(self.last_handle, file);
+                self.locks.insert(self.last_handle, (file, lock.range));
                 json!({"handle": self.last_handle, "saved": true})
             }
             Request::TestLock(request) => {
@@ -185,7 +186,18 @@ impl Handles {
                 let conflict = call_on_inode(client, request.path, find_conflict).await?;
                 json!({"conflict": conflict.map(encode_file_lock)})
             }
-            Request::Close { handle } if let Some(file) = self.locks.remove(&handle) => {
+            Request::Close { handle }
+                if let Some((mut file, range)) = self.locks.remove(&handle) =>
+            {
+                match file.unlock(range).await {
+                    Ok(()) | Err(Error::Failed(Failure::Evicted)) => {}
+                    Err(error @ Error::Failed(Failure::Lost)) => {
+                        self.locks.insert(handle, (file, range));
+                        return Err(error);
+                    }
+                    // The client closes the handle in the background.
+                    Err(error) => return Err(error),
+                }
                 file.close().await.map(|()| json!({"saved": true}))?
             }
             Request::Fstat { handle } => {
@@ -217,7 +229,8 @@ impl Handles {
 
     async fn finish_session(self, client: &Client) -> Result<(), Error> {
         futures_util::future::join_all(self.files.into_values().map(OpenFile::close)).await;
-        futures_util::future::join_all(self.locks.into_values().map(LockHandle::close)).await;
+        futures_util::future::join_all(self.locks.into_values().map(|(file, _)| file.close()))
+            .await;
         client.fsync().await
     }
 }

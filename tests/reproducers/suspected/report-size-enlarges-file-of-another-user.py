@@ -1,11 +1,9 @@
 # Bug: SECURITY-36
-# Expected failure: has changed a file that it may not write: True
 # Seconds: 5
 # Cores: 1
-"""uid 2000 calls `report_size` through the unmodified Python library on a file of uid 1000 with mode 0600.
+"""uid 2000 calls `report_size` through the Python library on a file of uid 1000 with mode 0600.
 
-`setattr` of the size gives `EACCES`, but the report sets the size and the mtime, and uses up the owner's byte quota.
-Expected: the report is refused, as it is on a `--root-squash` node. With --control uid 2000 sends no report.
+Expected: the report is refused, as a `setattr` of the size is. With --control uid 2000 sends no report.
 """
 
 import os

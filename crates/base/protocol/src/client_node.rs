@@ -196,7 +196,10 @@ impl Operation {
     pub fn needs_write_access(&self) -> bool {
         match self {
             Self::Open { access, .. } => access & 2 != 0,
-            Self::Close { .. } | Self::LockFile { .. } | Self::UnlockFile { .. } => false,
+            Self::LockFile { lock, .. } => {
+                lock.is_exclusive && lock.range.family == crate::LockFamily::Record
+            }
+            Self::Close { .. } | Self::UnlockFile { .. } => false,
             _ => self.is_mutation(),
         }
     }

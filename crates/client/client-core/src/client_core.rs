@@ -253,6 +253,11 @@ impl<T> ClientCore<T> {
         session.submit_fsync(&mut self.shared, context)
     }
 
+    /// Whether a provisional mutation of `client` is lost, and no fsync has named it.
+    pub fn has_unreported_loss(&mut self, client: ClientId) -> bool {
+        self.sessions.get_open(client).has_unreported_loss()
+    }
+
     /// Like [`Self::handle_message`] for each of `replies`, which is empty afterwards.
     pub fn handle_replies(&mut self, now: Timestamp, route: Route, replies: &mut Vec<Reply>) {
         self.shared.advance_clock(now);

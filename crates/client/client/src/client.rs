@@ -274,6 +274,14 @@ impl Client {
         self.call_io_thread(|sender| Command::Fsync((sender, losses))).await?.into_result()
     }
 
+    /// Fails with [`Lost`](crate::Failure::Lost) while a provisional mutation is lost, and no fsync has reported that.
+    pub(crate) async fn check_no_loss(&self) -> Result<()> {
+        let has_loss =
+            self.call_io_thread(|sender| Command::FindLoss(self.scope.clone(), sender)).await?
+                || !self.session.unreported_losses.lock().expect("no holder panics").is_empty();
+        if has_loss { Err(crate::Failure::Lost.into()) } else { Ok(()) }
+    }
+
     /// Returns a handle in the scope of `self`, or else in a new one.
     pub(crate) fn enter_scope(&self, timeout: ScopeTimeout) -> Self {
         let mut client = self.clone();

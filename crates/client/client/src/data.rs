@@ -35,10 +35,14 @@ impl Client {
     }
 
     /// Raises the size and the block count of `inode`. If the result is not applied, measure the data
-    /// again, and report that with the truncation count of the result.
+    /// again, and report that with the truncation count of the result. The caller must own the file, or may write it.
     pub async fn report_size(&self, inode: InodeId, report: SizeReport) -> Result<ReportedSize> {
+        let (client, uid) = (self.with_mutation_scope(), self.get_stated_caller().uid);
+        if uid != 0 && client.get_permissions(inode).await?.uid != uid {
+            client.check_write_permission(inode).await?;
+        }
         let operation = Operation::ReportSize { inode, report };
-        Ok(execute_typed!(self, operation, Success::SizeReported(reported) => *reported).value)
+        Ok(execute_typed!(client, operation, Success::SizeReported(reported) => *reported).value)
     }
 }
 

@@ -52,6 +52,8 @@ pub(crate) enum Command {
     Fsync(FsyncSender),
     /// Waits for the close of a cached open whose handle was being saved.
     AwaitClose(InodeId, CloseSender),
+    /// Starts the scope, and tells whether the session has a loss that no fsync has named.
+    FindLoss(Option<Arc<LazyScope>>, oneshot::Sender<bool>),
 }
 
 pub(crate) enum Context {
@@ -260,6 +262,10 @@ impl Sessions {
                 let scope = lazy_scope.as_ref().map(|it| it.get_or_start(core, now, client));
                 let context = Context::Operation(sender);
                 core.submit_in_scope(now, client, call, durability, scope, context);
+            }
+            Command::FindLoss(scope, sender) => {
+                scope.inspect(|scope| _ = scope.get_or_start(core, now, client));
+                _ = sender.send(core.has_unreported_loss(client));
             }
             Command::Fsync(sender) => _ = core.submit_fsync(now, client, Context::Fsync(sender)),
             Command::AwaitClose(inode, sender) => {

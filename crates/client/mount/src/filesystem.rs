@@ -657,7 +657,7 @@ impl fuser::Filesystem for Filesystem {
         owner: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let release = self.state.begin_process_release(node, owner);
+        let release = self.state.begin_process_release(node, handle, owner);
         if release.is_none() && !self.state.needs_report_before_close(node, handle) {
             return reply.ok();
         }

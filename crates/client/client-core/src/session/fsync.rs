@@ -22,6 +22,8 @@ struct Unsaved {
     operation: UnsavedOperation,
     /// Once an fsync has named a loss: the latest fsync then pending, which is the last to name it.
     last_fsync: Option<Sequence>,
+    /// Whether the application was told that it has succeeded.
+    is_lost_provisional: bool,
 }
 
 pub(super) struct Fsyncs<T> {
@@ -44,7 +46,11 @@ impl<T> Fsyncs<T> {
     }
 
     pub(super) fn record_failure(&mut self, ordinal: u64, operation: UnsavedOperation) {
-        self.unsaved.insert(ordinal, Unsaved { operation, last_fsync: None });
+        // A mutation that has timed out was recorded then.
+        let is_lost_provisional =
+            !matches!(operation.failure, Failure::TimedOut | Failure::Evicted)
+                && !self.unsaved.contains_key(&ordinal);
+        self.unsaved.insert(ordinal, Unsaved { operation, last_fsync: None, is_lost_provisional });
     }
 
     pub(super) fn record_success(&mut self, ordinal: u64) {
@@ -60,7 +66,7 @@ impl<T> Fsyncs<T> {
     fn take_unsaved(&mut self, fsync: Sequence) -> Vec<UnsavedOperation> {
         let latest_fsync = self.latest_pending().unwrap_or(fsync);
         let named = self.unsaved.values().map(|unsaved| unsaved.operation.clone()).collect();
-        self.unsaved.retain(|_, Unsaved { operation, last_fsync }| {
+        self.unsaved.retain(|_, Unsaved { operation, last_fsync, .. }| {
             let is_unknown = matches!(operation.failure, Failure::TimedOut | Failure::Evicted);
             is_unknown && !Mutant::FsyncForgetsTimeout.is_active()
                 || *last_fsync.get_or_insert(latest_fsync) > fsync
@@ -70,6 +76,10 @@ impl<T> Fsyncs<T> {
 }
 
 impl<T> Session<T> {
+    pub(crate) fn has_unreported_loss(&self) -> bool {
+        self.fsyncs.unsaved.values().any(|it| it.is_lost_provisional && it.last_fsync.is_none())
+    }
+
     pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
         let (id, ordinal_limit) = (self.allocate_id(), self.next_ordinal);
         let mut fsync =

@@ -56,7 +56,7 @@ impl Collector {
     /// Deletes the objects of all files that were freed before the call, and returns their count. A shard that
     /// fails does not stop the others.
     pub async fn catch_up(&self) -> Result<u64, DataError> {
-        let shards = (0..self.client.shard_count()).map(ShardId);
+        let shards = (0..self.client.fetch_shard_count().await?).map(ShardId);
         join_all(shards.map(|shard| self.collect_shard(shard))).await.into_iter().sum()
     }
 

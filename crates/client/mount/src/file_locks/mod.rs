@@ -22,7 +22,7 @@ use flushline_client::{
 };
 use flushline_protocol::{ClientId, Era};
 use fuser::{FileHandle, INodeNo, LockOwner, LockType, ReplyEmpty, ReplyLock, Request, RequestId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 
 use self::owner::Owner;
@@ -78,9 +78,10 @@ impl LockRequest {
 
 struct OwnerEntry {
     owner: Arc<Owner>,
-    /// The open files through which it has asked for a lock. FUSE does not tell a process from an open file
-    /// description, so two of those that have had the same number share an owner until the release of the first.
-    files: FxHashSet<FileHandle>,
+    /// The open files through which it has asked for a lock, each with the time of a later close of one of its
+    /// descriptors. FUSE does not tell a process from an open file description, so two of those that have had the
+    /// same number share an owner until the release of the first.
+    files: FxHashMap<FileHandle, Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -94,6 +95,14 @@ struct Tables {
 }
 
 impl Tables {
+    /// Considers only the locks on a deleted file, which the service does not have.
+    fn find_local_conflict(&self, request: LockRequest) -> Option<FileLock> {
+        let others = self.owners.range(get_node_keys(request.node));
+        let mut others =
+            others.filter(|(key, _)| key.1 == request.range.family && **key != request.to_key());
+        others.find_map(|(_, entry)| entry.owner.find_local_conflict(request.to_lock()))
+    }
+
     fn list_validities(&self, node: INodeNo) -> Vec<Arc<LockValidity>> {
         let open = self.owners.range(get_node_keys(node)).map(|(_, entry)| &entry.owner);
         let closing = self.releases.get(&node).into_iter().flatten().map(Release::owner);
@@ -177,9 +186,9 @@ impl MountState {
         let owners = &mut self.lock_owner_tables().owners;
         let entry = owners.entry(request.to_key()).or_insert_with(|| OwnerEntry {
             owner: Arc::new(Owner::new(request.node)),
-            files: FxHashSet::default(),
+            files: FxHashMap::default(),
         });
-        entry.files.insert(request.file);
+        entry.files.insert(request.file, None);
         Arc::clone(&entry.owner)
     }
 
@@ -236,16 +245,25 @@ impl MountState {
 
     /// The lock of another mount has the `pid` 0.
     async fn find_conflict(&self, request: LockRequest) -> LockResult<Option<FileLock>> {
+        let mut closes = self.list_recent_closes(request);
         self.wait_for_releases(request.node).await;
         loop {
-            let result = self.get_tester(request).find_conflict(request.to_lock(), false).await;
-            let Some(held) = result.map_err(|error| self.handle_error(&error))? else {
-                return Ok(None);
+            let local_conflict = self.lock_owner_tables().find_local_conflict(request);
+            let conflict = match local_conflict {
+                Some(lock) => lock,
+                None => {
+                    let result =
+                        self.get_tester(request).find_conflict(request.to_lock(), false).await;
+                    match result.map_err(|error| self.handle_error(&error))? {
+                        Some(held) if held.client == self.get_root_client().session_id() => {
+                            held.lock
+                        }
+                        held => return Ok(held.map(|held| FileLock { pid: 0, ..held.lock })),
+                    }
+                }
             };
-            if held.client != self.get_root_client().session_id() {
-                return Ok(Some(FileLock { pid: 0, ..held.lock }));
-            } else if !self.wait_for_releases(request.node).await {
-                return Ok(Some(held.lock));
+            if !self.wait_for_closes(request.node, &mut closes).await {
+                return Ok(Some(conflict));
             }
         }
     }
@@ -258,13 +276,14 @@ impl MountState {
 
     async fn acquire_lock(&self, request: LockRequest, signals: &mut Signals) -> LockResult {
         let LockRequest { node, may_wait, .. } = request;
+        let mut closes = if may_wait { Vec::new() } else { self.list_recent_closes(request) };
         signals.run_until_signal(may_wait, self.wait_for_releases(node)).await?;
         loop {
             match self.try_lock(request, signals).await {
                 Err(fuser::Errno::EAGAIN) => {}
                 result => return result,
             }
-            if signals.run_until_signal(may_wait, self.wait_for_releases(node)).await? {
+            if signals.run_until_signal(may_wait, self.wait_for_closes(node, &mut closes)).await? {
                 continue;
             } else if !may_wait {
                 return Err(fuser::Errno::EAGAIN);
@@ -305,6 +324,9 @@ impl MountState {
 
     /// Returns once no lock has conflicted with `request`, or its session has ended.
     async fn wait_until_unlocked(&self, request: LockRequest) -> LockResult {
+        while self.lock_owner_tables().find_local_conflict(request).is_some() {
+            self.sleep_for(POLL_INTERVAL).await;
+        }
         loop {
             let permit = self.get_file_locks().wait_permits.try_acquire();
             // Another thread of the owner may have got a lock meanwhile.

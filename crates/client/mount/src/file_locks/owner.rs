@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use flushline_client::{Errno, Error, LockFamily, LockHandle, LockRange};
+use flushline_client::{Errno, Error, FileLock, LockFamily, LockHandle, LockRange};
 use fuser::{FileHandle, INodeNo};
 
 use super::ranges::HeldRanges;
@@ -32,7 +32,7 @@ pub(super) struct CallState {
 #[derive(Default)]
 pub(super) struct HeldLocks {
     pub ranges: HeldRanges,
-    /// Present unless `ranges` is empty.
+    /// Present while the owner has locks in the service.
     validity: Option<Arc<LockValidity>>,
 }
 
@@ -65,6 +65,12 @@ impl Owner {
 
     pub fn get_validity(&self) -> Option<Arc<LockValidity>> {
         self.lock_held_locks().validity.clone()
+    }
+
+    /// Returns a lock of this owner on a deleted file that conflicts with `lock`.
+    pub fn find_local_conflict(&self, lock: FileLock) -> Option<FileLock> {
+        let locks = self.lock_held_locks();
+        locks.ranges.find_conflict(lock).filter(|_| locks.validity.is_none())
     }
 
     pub fn is_revoked(&self) -> bool {
@@ -130,16 +136,20 @@ impl MountState {
         let lock = request.to_lock();
         let handle = match &mut calls.handle {
             Some(handle) => handle,
-            slot => match self.get_root_client().open_lock_handle(to_inode(owner.node)).await {
-                Ok(handle) => slot.insert(handle),
-                // The file was deleted before its open, so it exists only in this mount.
-                Err(Error::Errno(Errno::ENOENT)) => return Err(fuser::Errno::ENOLCK),
-                Err(error) => return Err(self.handle_error(&error)),
-            },
+            slot => {
+                match self.get_root_client().open_unchecked_lock_handle(to_inode(owner.node)).await
+                {
+                    Ok(handle) => slot.insert(handle),
+                    Err(Error::Errno(Errno::ENOENT)) => {
+                        return self.lock_deleted_file(owner, request).await;
+                    }
+                    Err(error) => return Err(self.handle_error(&error)),
+                }
+            }
         };
         let is_conversion = lock.range.family == LockFamily::Flock && owner.has_locks();
         let is_downgrade =
-            !lock.is_exclusive && owner.lock_held_locks().ranges.has_exclusive_overlap(lock.range);
+            !lock.is_exclusive && owner.lock_held_locks().ranges.find_conflict(lock).is_some();
         if is_conversion || is_downgrade {
             self.flush_before_release(owner.node).await.map_err(|error| error.errno)?;
         }
@@ -162,6 +172,23 @@ impl MountState {
         locks.ranges.insert_lock(lock, request.file);
         locks.validity.get_or_insert_with(|| session.add_owner(handle, lock.range.family));
         Ok(())
+    }
+
+    /// A file that was deleted before its open exists only in this mount, and so do its locks.
+    async fn lock_deleted_file(&self, owner: &Owner, request: LockRequest) -> LockResult {
+        match self.update_deleted_inode(owner.node, |_| {}).await {
+            // The shard may have lost the file, and other mounts may still use it.
+            Err(Error::Errno(Errno::ENOENT)) => return Err(fuser::Errno::ENOLCK),
+            result => result.map_err(|error| self.handle_error(&error))?,
+        }
+        let tables = self.lock_owner_tables();
+        if tables.find_local_conflict(request).is_none() {
+            owner.lock_held_locks().ranges.insert_lock(request.to_lock(), request.file);
+            return Ok(());
+        } else if request.range.family == LockFamily::Flock {
+            owner.record_unlock(request.range);
+        }
+        Err(fuser::Errno::EAGAIN)
     }
 
     pub(super) async fn unlock_range(&self, owner: &Owner, range: LockRange) -> LockResult {
@@ -238,8 +265,10 @@ impl MountState {
         calls: &mut CallState,
         range: LockRange,
     ) -> Result<(), ReleaseError> {
+        // The locks are revoked, or those of a deleted file.
         let Some(handle) = &mut calls.handle else {
-            return Err(ReleaseError { errno: fuser::Errno::EIO, is_transient: false });
+            owner.record_unlock(range);
+            return Ok(());
         };
         let result = handle.unlock(range).await;
         if result.is_ok() {

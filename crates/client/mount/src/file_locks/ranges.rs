@@ -29,8 +29,11 @@ impl HeldRanges {
         !self.find_overlaps(range).is_empty()
     }
 
-    pub fn has_exclusive_overlap(&self, range: LockRange) -> bool {
-        self.0[self.find_overlaps(range)].iter().any(|held| held.is_exclusive)
+    /// Returns a range that would conflict with `lock` of another owner. Its `pid` is 0.
+    pub fn find_conflict(&self, lock: FileLock) -> Option<FileLock> {
+        let mut overlaps = self.0[self.find_overlaps(lock.range)].iter();
+        let held = overlaps.find(|held| held.is_exclusive || lock.is_exclusive)?;
+        Some(FileLock { range: held.range, is_exclusive: held.is_exclusive, pid: 0 })
     }
 
     pub fn find_range_of(&self, file: FileHandle) -> Option<LockRange> {
