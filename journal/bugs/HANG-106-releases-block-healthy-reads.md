@@ -6,6 +6,6 @@
 
 **Cause.** Each RELEASE waited for a size report, in one of the kernel's 16 slots for background requests. Read-ahead needs those too.
 
-**Fix.** The mount asks for 4,096 slots. Linux limits a mount without `CAP_SYS_ADMIN` to the module parameter `max_user_bgreq`.
+**Fix.** The mount answers a RELEASE at once, and asks for 4,096 slots, because reads can wait for a shard too. Linux limits a mount without `CAP_SYS_ADMIN` to the module parameter `max_user_bgreq`.
 
 **Test.** tests/reproducers/data/releases-for-stopped-shard-block-healthy-reads.py.
