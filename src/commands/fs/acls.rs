@@ -81,16 +81,12 @@ fn format_entry(AclEntry { tag, permissions }: AclEntry) -> String {
     format!("{tag}:{}", String::from_iter(letters))
 }
 
-async fn read_access_acl(client: &Client, inode: InodeId) -> Result<Acl, Error> {
-    match client.get_acl(inode, AclKind::Access).await? {
-        Some(acl) => Ok(acl),
-        None => Ok(Acl::from_mode(client.get_permissions(inode).await?.mode)),
-    }
-}
-
 /// Returns the access ACL and the default ACL.
 pub async fn read_acls(client: &Client, inode: InodeId) -> Result<(Acl, Option<Acl>), Error> {
-    Ok((read_access_acl(client, inode).await?, client.get_acl(inode, AclKind::Default).await?))
+    let acls = client.get_acls(inode).await?;
+    let access = Acl::decode(&acls.access)?;
+    let access = access.unwrap_or_else(|| Acl::from_mode(acls.permissions.mode));
+    Ok((access, Acl::decode(&acls.default)?))
 }
 
 pub fn print_acls(

@@ -294,6 +294,10 @@ pub enum Operation {
         shard: ShardId,
         quotas: Vec<crate::QuotaId>,
     },
+    /// Like [`Self::GetPermissions`], with the ACLs of the same state.
+    GetAcls {
+        inode: InodeId,
+    },
 }
 
 impl OperationKind {
@@ -307,7 +311,7 @@ impl OperationKind {
             RegisterConsumer | UnregisterConsumer | AcknowledgeChangelog => true,
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
             | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent
-            | GetDeleted => false,
+            | GetDeleted | GetAcls => false,
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
             | Removexattr | Open | Close | GrantIds | Import | RmdirExpected | ReplaceExpected
             | Ftruncate | RemoveCapability => true,
@@ -335,13 +339,16 @@ impl OperationKind {
                 | ReplaceExpected
                 | Ftruncate
                 | RemoveCapability
-        ) || self.is_data_or_acl_call()
+        ) || self.is_data_or_acl_call() && self.is_mutation()
     }
 
     /// Whether only data clients and users of ACLs send it. A workload does only with `data_call_percent`
     /// or `acl_call_percent`.
     pub fn is_data_or_acl_call(self) -> bool {
-        matches!(self, Self::CreateWithXattrs | Self::MkdirWithUmask | Self::ReportSize)
+        matches!(
+            self,
+            Self::CreateWithXattrs | Self::MkdirWithUmask | Self::ReportSize | Self::GetAcls
+        )
     }
 
     /// Whether it is a request of a changelog's consumer, which no namespace object affects.
@@ -456,6 +463,7 @@ impl Operation {
             | Self::Unwatch { directory } => directory.shard(),
             Self::Getattr { inode }
             | Self::GetPermissions { inode }
+            | Self::GetAcls { inode }
             | Self::GetDeleted { inode }
             | Self::Readlink { inode }
             | Self::Getxattr { inode, .. }
@@ -572,6 +580,26 @@ pub enum Success {
     Quotas(Vec<crate::QuotaStatus>),
     /// `None` unless the shard has counted its inodes.
     QuotaUsage(Option<Vec<crate::QuotaAmount>>),
+    Acls(Box<EncodedAcls>),
+}
+
+/// Everything that decides access to an inode and that its new entries inherit. An absent ACL is empty.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EncodedAcls {
+    pub permissions: crate::Permissions,
+    pub access: Bytes,
+    pub default: Bytes,
+}
+
+impl From<&crate::Inode> for EncodedAcls {
+    fn from(inode: &crate::Inode) -> Self {
+        let get_value = |name: &[u8]| inode.xattrs.get(name).cloned().unwrap_or_default();
+        Self {
+            permissions: inode.attributes.into(),
+            access: get_value(crate::ACCESS_ACL_XATTR),
+            default: get_value(crate::DEFAULT_ACL_XATTR),
+        }
+    }
 }
 
 /// An inode as its deletion left it.

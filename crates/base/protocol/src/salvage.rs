@@ -1,6 +1,7 @@
 //! Requests with which an operator discards records that have no good copy, and then corrects the
 //! namespace around them. `docs/spec/integrity.md` describes both steps.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Child, FileTime, InodeId, KeyRange, LogPosition, Lsn, Name, ReplicaIndex, ShardId};
@@ -86,6 +87,17 @@ pub enum Correction {
     },
     /// Sets the count that `statfs` reports.
     SetInodeCount(ShardId, u64),
+    /// Like [`Self::PutDirectory`] for a hidden stripe, whose ACLs and project it also replaces.
+    PutStripe(InodeId, SharedAttributes),
+}
+
+/// What every stripe of a directory has a copy of.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SharedAttributes {
+    /// The mode without [`ACL_FLAG`](crate::ACL_FLAG), the uid and the gid.
+    pub permissions: (u16, u32, u32),
+    /// The ACLs and the project, in the order of their names.
+    pub xattrs: Vec<(Bytes, Bytes)>,
 }
 
 impl Correction {
@@ -96,6 +108,7 @@ impl Correction {
             | Self::SetSize(id, _)
             | Self::SetParent(id, _)
             | Self::PutDirectory(id, _)
+            | Self::PutStripe(id, _)
             | Self::SetEntry { parent: id, .. } => id,
             Self::SetInodeCount(shard, _) => InodeId::new(shard, 0),
         }

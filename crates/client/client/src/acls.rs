@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use flushline_namespace::Acl;
 use flushline_protocol::{
-    ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR, Errno, InodeId, Operation, XattrMode,
+    ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR, EncodedAcls, Errno, InodeId, Operation, Success, XattrMode,
 };
 
+use crate::operations::execute_typed;
 use crate::{ChangedInode, Client, Error, Mutation, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +35,12 @@ impl Client {
             Err(Error::Errno(Errno::ENODATA)) => Ok(None),
             value => Ok(Acl::decode(&value?)?),
         }
+    }
+
+    /// Returns the mode, the owner and both ACLs of one state of `inode`. Separate reads can return the
+    /// mask of an ACL as the permissions of the owning group.
+    pub async fn get_acls(&self, inode: InodeId) -> Result<EncodedAcls> {
+        Ok(execute_typed!(self, Operation::GetAcls { inode }, Success::Acls(acls) => *acls).value)
     }
 
     /// Replaces an ACL, or without `acl` removes it. An access ACL also sets the permission bits.

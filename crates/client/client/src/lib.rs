@@ -77,6 +77,7 @@ pub use flushline_client_core::{
 };
 pub use flushline_namespace::{Acl, AclEntry, AclTag};
 pub use flushline_protocol::DATA_DIRECTORY_PREFIX;
+pub use flushline_protocol::EncodedAcls;
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DATA_BLOCK_BYTES, DEFAULT_STRIPES_XATTR,
     DirectoryEntry, Durability, Errno, FileKind, FileTime, InodeId, JobTag, LAYOUT_XATTR,

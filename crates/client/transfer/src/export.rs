@@ -4,9 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 
 use flushline_client::{
-    Attributes, Child, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name,
+    Attributes, Child, Client, EncodedAcls, Errno, Error, FileKind, FinalSymlink, InodeId, Name,
+    Permissions,
 };
-use flushline_protocol::{Inode, MAX_PAGE_ENTRIES};
+use flushline_protocol::{
+    ACCESS_ACL_XATTR, ACL_XATTRS, DEFAULT_ACL_XATTR, Inode, LAYOUT_XATTR, MAX_PAGE_ENTRIES,
+    PROJECT_XATTR,
+};
 use futures_util::StreamExt;
 use futures_util::future::{LocalBoxFuture, try_join, try_join_all};
 use futures_util::stream::FuturesUnordered;
@@ -24,6 +28,8 @@ const MIN_WINDOW_ENTRIES: usize = 4096;
 /// Beyond this many unconsumed entries, no page is read ahead.
 const MAX_BUFFERED_ENTRIES: usize = 1 << 20;
 const MAX_PENDING_ENTRIES: usize = 4 * MAX_PAGE_ENTRIES as usize;
+/// For an inode whose permissions change while it is read.
+const MAX_READ_ATTEMPTS: usize = 16;
 
 #[derive(Default)]
 struct Page {
@@ -202,7 +208,32 @@ async fn read_page(
     Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
 }
 
-async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<Inode>, Error> {
+/// The mode, the owner and the ACLs of the result are those of one state. It is read again if they have changed
+/// since the read of the attributes, so that no other extended attribute gets permissions that it never had.
+async fn read_inode(client: &Client, child: Child) -> Result<Box<Inode>, Error> {
+    let mut attempt_count = 0;
+    loop {
+        let mut inode = read_inode_without_acls(client, child).await?;
+        // A layout never changes.
+        if !inode.attributes.has_acl() && inode.xattrs.keys().all(|name| name == LAYOUT_XATTR) {
+            return Ok(inode);
+        }
+        let EncodedAcls { permissions, access, default } = client.get_acls(child.id).await?;
+        attempt_count += 1;
+        if permissions == inode.attributes.into() || attempt_count == MAX_READ_ATTEMPTS {
+            let Permissions { mode, uid, gid, .. } = permissions;
+            inode.attributes = Attributes { mode, uid, gid, ..inode.attributes };
+            let acls = [(ACCESS_ACL_XATTR.into(), access), (DEFAULT_ACL_XATTR.into(), default)];
+            inode.xattrs.extend(acls.into_iter().filter(|(_, value)| !value.is_empty()));
+            return Ok(inode);
+        }
+    }
+}
+
+async fn read_inode_without_acls(
+    client: &Client,
+    Child { id, kind }: Child,
+) -> Result<Box<Inode>, Error> {
     let (attributes, names) = match kind {
         // In this order, the entries that an import has added come with its marker.
         FileKind::Directory => (client.getattr(id).await?, client.listxattr(id).await?),
@@ -213,7 +244,8 @@ async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<In
         inode.symlink_target = client.readlink(id).await?;
     }
     // A project belongs to the location of an inode, and no import keeps it.
-    for name in names.into_iter().filter(|name| name != flushline_protocol::PROJECT_XATTR) {
+    let is_omitted = |name: &[u8]| name == PROJECT_XATTR || ACL_XATTRS.contains(&name);
+    for name in names.into_iter().filter(|name| !is_omitted(name)) {
         match client.getxattr(id, name.clone()).await {
             Err(Error::Errno(Errno::ENODATA)) => {}
             result => _ = inode.xattrs.insert(name, result?),

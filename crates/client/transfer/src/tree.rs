@@ -38,6 +38,10 @@ const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 /// Two files that are created within this time can have the same birth time.
 const MAX_CLOCK_GRANULARITY: Duration = Duration::from_secs(2);
 const MAX_CLOCK_TICK: Duration = Duration::from_millis(10);
+/// For an inode that changes during the read of its extended attributes.
+const MAX_READ_ATTEMPTS: usize = 64;
+/// So many further reads with equal results replace an unchanged ctime.
+const MIN_EQUAL_REPEATS: usize = 8;
 const CHANGE_REASON: &str = "it changed during the import, so a renamed entry may be missing; the rest of the directory is imported";
 /// They concern the machine or the whole source, so a repetition of the import can succeed.
 const FATAL_ERRORS: [Errno; 7] = [
@@ -367,6 +371,7 @@ impl TreeReader<'_> {
             file = parent.open_child(name, OFlags::DIRECTORY)?;
             metadata = file.0.metadata()?;
         }
+        let (metadata, xattrs) = self.read_stable_xattrs(&file, metadata)?;
         let kind = match FileType::from_raw_mode(metadata.mode()) {
             FileType::RegularFile => FileKind::File,
             FileType::Directory => FileKind::Directory,
@@ -395,10 +400,37 @@ impl TreeReader<'_> {
         if kind == FileKind::Symlink {
             inode.symlink_target = readlinkat(&file.0, "", Vec::new())?.into_bytes().into();
         }
-        inode.xattrs = self.read_xattrs(&file.get_proc_path())?;
+        inode.xattrs = xattrs;
         let atime_ns = to_nanoseconds(metadata.atime(), metadata.atime_nsec());
         let mtime_ns = to_nanoseconds(metadata.mtime(), metadata.mtime_nsec());
         Ok((metadata, SourceInode { inode, atime_ns, mtime_ns }))
+    }
+
+    /// Returns metadata and extended attributes of one state of `file`, which had `metadata` before the call.
+    /// Without the ACL that it belongs to, a mode would give the mask to the owning group.
+    fn read_stable_xattrs(
+        &self,
+        file: &OpenInode,
+        mut metadata: Metadata,
+    ) -> io::Result<(Metadata, BTreeMap<Bytes, Bytes>)> {
+        let get_permissions = |state: &Metadata| (state.mode(), state.uid(), state.gid());
+        let get_ctime = |state: &Metadata| (state.ctime(), state.ctime_nsec());
+        let (path, mut last_xattrs, mut repeat_count) = (file.get_proc_path(), None, 0);
+        for _ in 0..MAX_READ_ATTEMPTS {
+            let xattrs = self.read_xattrs(&path)?;
+            let earlier = std::mem::replace(&mut metadata, file.0.metadata()?);
+            if get_permissions(&earlier) != get_permissions(&metadata) {
+                last_xattrs = None;
+                continue;
+            }
+            repeat_count = if last_xattrs.as_ref() == Some(&xattrs) { repeat_count + 1 } else { 0 };
+            // Writes and new entries can change the ctime during every read.
+            if get_ctime(&earlier) == get_ctime(&metadata) || repeat_count == MIN_EQUAL_REPEATS {
+                return Ok((metadata, xattrs));
+            }
+            last_xattrs = Some(xattrs);
+        }
+        Err(io::Error::other("its permissions or extended attributes keep changing"))
     }
 
     fn read_xattrs(&self, path: &Path) -> io::Result<BTreeMap<Bytes, Bytes>> {

@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use flushline_operator::fsck::{Defect, MAX_PROBLEMS, Problem, RecordSource, check_records};
 use flushline_protocol::FileKind::{self, Directory, File, Symlink};
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileTime, Inode, InodeId, Name, NamespaceRecord, RecordKey,
-    ShardId,
+    ACCESS_ACL_XATTR, Attributes, Child, DEFAULT_ACL_XATTR, DirectoryEntry, FileTime, Inode,
+    InodeId, Name, NamespaceRecord, PROJECT_XATTR, RecordKey, ShardId,
 };
 
 const ROOT: InodeId = InodeId::ROOT;
@@ -213,6 +213,16 @@ fn stripes_must_agree_with_their_directory() {
     build()
         .set_record(NamespaceRecord::Inode(chowned))
         .assert_problem(stripe, Defect::DifferingStripe { directory });
+    for name in [ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR, PROJECT_XATTR] {
+        for mut inode in
+            [build_inode(directory, Directory, 2, 0), build_inode(stripe, Directory, 3, 1)]
+        {
+            inode.xattrs.insert(name.into(), "value".into());
+            build()
+                .set_record(NamespaceRecord::Inode(inode))
+                .assert_problem(stripe, Defect::DifferingStripe { directory });
+        }
+    }
     build()
         .set_entry(ROOT, "alias", stripe, Directory)
         .assert_problem(stripe, Defect::ReferencedStripe);

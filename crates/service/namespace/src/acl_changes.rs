@@ -13,6 +13,10 @@ use crate::overflow::count_stored_xattr_bytes;
 use crate::permissions::{Caller, PERMISSION_MASK, SETGID, require};
 
 impl<V: View> Context<'_, V> {
+    pub fn execute_get_acls(&mut self, id: InodeId) -> StepResult<Success, V> {
+        Ok(Success::Acls(Box::new((&self.read_inode(id, LockMode::Shared)?).into())))
+    }
+
     /// Sets the ACL `name`, or removes it if `value` is empty.
     pub fn execute_set_acl(
         &mut self,
@@ -89,6 +93,10 @@ fn store_acl(inode: &mut Inode, name: &'static [u8], acl: Option<&Acl>) {
         Some(acl) => inode.xattrs.insert(Bytes::from_static(name), acl.encode()),
         None => inode.xattrs.remove(name),
     };
+    update_acl_flag(inode);
+}
+
+fn update_acl_flag(inode: &mut Inode) {
     let has_acl = ACL_XATTRS.iter().any(|name| inode.xattrs.contains_key(*name));
     inode.attributes.mode = inode.attributes.unix_mode() | if has_acl { ACL_FLAG } else { 0 };
 }
@@ -104,6 +112,18 @@ pub fn change_mode(inode: &mut Inode, mode: u16) {
         acl.set_mode(mode);
         *value = acl.encode();
     }
+}
+
+/// Whether each hidden stripe has a copy of its directory's extended attribute `name`.
+pub fn is_copied_to_stripes(name: &[u8]) -> bool {
+    ACL_XATTRS.contains(&name) || name == PROJECT_XATTR
+}
+
+/// Replaces the ACLs and the project of `stripe` by those in `xattrs`.
+pub fn replace_copied_xattrs(stripe: &mut Inode, xattrs: &[(Bytes, Bytes)]) {
+    stripe.xattrs.retain(|name, _| !is_copied_to_stripes(name));
+    stripe.xattrs.extend(xattrs.iter().filter(|(name, _)| is_copied_to_stripes(name)).cloned());
+    update_acl_flag(stripe);
 }
 
 /// Returns the hidden stripe with `attributes`, and with copies of the ACLs and the project of its `directory`.

@@ -7,6 +7,7 @@ use flushline_protocol::{
     Permissions, RequestId, Sequence, ShardId, Success,
 };
 
+use crate::acl_changes::is_copied_to_stripes;
 use crate::context::{Context, StepResult, Stop, View};
 use crate::import::list_remote_objects;
 use crate::permissions::{Caller, READ, require};
@@ -70,6 +71,11 @@ pub fn execute_call<V: View>(
 /// Whether `operation` fails with `ENOSPC` while `shard` is low on space.
 pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
     match operation {
+        Operation::Setxattr { inode, name, value, .. }
+            if !value.is_empty() && is_copied_to_stripes(name) =>
+        {
+            operation.origin_shard() == shard || inode.has_stripe_on(shard)
+        }
         Operation::Create { .. }
         | Operation::CreateWithXattrs { .. }
         | Operation::Symlink { .. }
@@ -162,6 +168,7 @@ impl<V: View> Context<'_, V> {
             Operation::GetPermissions { inode } => {
                 Ok(Success::Permissions(Permissions::from(self.read_attributes(*inode)?)))
             }
+            Operation::GetAcls { inode } => self.execute_get_acls(*inode),
             Operation::Readdir { directory, after, limit } => {
                 self.execute_readdir(*directory, after.as_ref(), *limit)
             }

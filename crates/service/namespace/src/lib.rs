@@ -25,7 +25,7 @@ pub mod value;
 mod xattrs;
 
 pub use acl::{Acl, AclEntry, AclTag};
-pub use acl_changes::change_mode;
+pub use acl_changes::{change_mode, is_copied_to_stripes, replace_copied_xattrs};
 pub use context::View;
 pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};
 pub use permissions::{Caller, READ, WRITE};

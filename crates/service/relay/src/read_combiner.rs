@@ -67,6 +67,7 @@ fn is_combinable(request: &Request) -> bool {
             | Getxattr
             | Listxattr
             | GetPermissions
+            | GetAcls
     );
     is_pure_read
         && request.after.is_none()

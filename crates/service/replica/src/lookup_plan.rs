@@ -69,6 +69,7 @@ impl<S: BatchLookup> Planner<'_, S> {
             }
             Operation::Getattr { inode }
             | Operation::GetPermissions { inode }
+            | Operation::GetAcls { inode }
             | Operation::Setattr { inode, .. }
             | Operation::Ftruncate { inode, .. }
             | Operation::ReportSize { inode, .. }

@@ -53,6 +53,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Unwatch { directory: inode }
         | Getattr { inode }
         | GetPermissions { inode }
+        | GetAcls { inode }
         | GetDeleted { inode }
         | Readlink { inode }
         | Listxattr { inode }

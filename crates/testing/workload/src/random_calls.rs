@@ -224,6 +224,7 @@ impl Generator {
                 true => self.sample_large_import(parent),
                 false => self.sample_import(parent),
             },
+            Kind::GetAcls => GetAcls { inode },
             Kind::GetDeleted => GetDeleted { inode },
             Kind::RmdirExpected => {
                 let (parent, name, expected) = self.sample_expectation((parent, name, inode));

@@ -82,6 +82,7 @@ fn find_read_inode(operation: &Operation) -> Option<InodeId> {
         Operation::LookupParent { directory: inode }
         | Operation::TraverseParent { directory: inode, .. }
         | Operation::GetPermissions { inode }
+        | Operation::GetAcls { inode }
         | Operation::Readlink { inode }
         | Operation::Getxattr { inode, .. }
         | Operation::Listxattr { inode } => Some(inode),

@@ -3,14 +3,13 @@
 //! An entry adds each fact that it implies, and an inode or a parent pointer subtracts each fact as
 //! often as it claims it. Damage escapes only if 64-bit hashes cancel by chance.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, ShardId};
+use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, ShardId, SharedAttributes};
 use flushline_random::derive_seed;
 
-use crate::fsck::stripes::{
-    SharedAttributes, get_shared_attributes, is_on_wrong_stripe, iter_required_stripes,
-};
+use crate::fsck::stripes::{get_shared_attributes, is_on_wrong_stripe, iter_required_stripes};
 
 const BUCKET_COUNT: usize = 1 << 20;
 
@@ -80,12 +79,12 @@ impl Balances {
     fn add_inode(&self, inode: &Inode) {
         let attributes = &inode.attributes;
         let (id, link_count) = (attributes.id, i64::from(attributes.link_count));
-        if let Some(shared) = get_shared_attributes(attributes) {
+        if let Some(shared) = get_shared_attributes(inode) {
             match id.stripe_index() {
                 0 => self.add_fact(id, Fact::Reference(FileKind::Directory), -1),
                 _ => self.add_fact(id, Fact::IsStripe(shared), -1),
             }
-            for (stripe, shared) in iter_required_stripes(attributes) {
+            for (stripe, shared) in iter_required_stripes(inode) {
                 self.add_fact(stripe, Fact::IsStripe(shared), 1);
             }
             self.add_fact(id, Fact::HasSubdirectory, 2 - link_count);
@@ -107,9 +106,7 @@ impl Balances {
             Fact::Invalid => 2,
             Fact::Reference(kind) => 3 + kind as u64,
             Fact::HasParent(parent) => derive_seed(0, parent.0),
-            Fact::IsStripe((mode, uid, gid)) => {
-                derive_seed(1 + u64::from(mode), u64::from(uid) << 32 | u64::from(gid))
-            }
+            Fact::IsStripe(shared) => BuildHasherDefault::<DefaultHasher>::new().hash_one(shared),
         };
         // An odd hash times a nonzero count is never 0 modulo 2^64.
         let amount = (derive_seed(inode.0, label) | 1).wrapping_mul(count as u64);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    AdminReply, AdminRequest, Attributes, Correction, CorrectionBatch, FileTime, InodeId, KeyRange,
+    AdminReply, AdminRequest, Correction, CorrectionBatch, FileTime, Inode, InodeId, KeyRange,
     MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaId, ReplicaStatus, SalvageReply,
     SalvageRequest, ShardId,
 };
@@ -191,11 +191,11 @@ impl Leader {
 
 impl Leaders {
     /// Requires that `id` is not 0.
-    pub fn read_attributes(&self, id: InodeId) -> Result<Option<Attributes>, ClusterError> {
+    pub fn read_inode(&self, id: InodeId) -> Result<Option<Inode>, ClusterError> {
         let Some(leader) = self.0.get(usize::from(id.shard().0)) else { return Ok(None) };
         let (records, _) = leader.read_page(Some(RecordKey::Inode(InodeId(id.0 - 1))), 1)?;
         Ok(match &records[..] {
-            [NamespaceRecord::Inode(inode)] if inode.attributes.id == id => Some(inode.attributes),
+            [NamespaceRecord::Inode(inode)] if inode.attributes.id == id => Some(inode.clone()),
             _ => None,
         })
     }

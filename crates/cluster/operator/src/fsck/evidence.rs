@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use flushline_protocol::{FileKind, Inode, InodeId, Name, NamespaceRecord, ShardId};
+use flushline_namespace::is_copied_to_stripes;
+use flushline_protocol::{
+    FileKind, Inode, InodeId, Name, NamespaceRecord, ShardId, SharedAttributes,
+};
 
 use crate::fsck::balance::{compute_bucket, get_owner};
-use crate::fsck::stripes::{
-    SharedAttributes, find_stripe_defect, is_on_wrong_stripe, iter_required_stripes,
-};
+use crate::fsck::stripes::{find_stripe_defect, is_on_wrong_stripe, iter_required_stripes};
 use crate::fsck::{Defect, Problem};
 
 pub(crate) struct EvidenceTable {
@@ -56,7 +57,9 @@ impl EvidenceTable {
                         u64::from(entry.child.kind == FileKind::Directory);
                 }
                 NamespaceRecord::Inode(inode) => {
-                    evidence.inode = Some(Inode { xattrs: BTreeMap::new(), ..inode.clone() });
+                    let is_hidden_stripe = owner.stripe_index() > 0;
+                    let xattrs = &mut evidence.inode.insert(inode.clone()).xattrs;
+                    xattrs.retain(|name, _| is_hidden_stripe && is_copied_to_stripes(name));
                 }
                 &NamespaceRecord::Parent { parent, .. } => evidence.parent_pointer = Some(parent),
             }
@@ -70,7 +73,7 @@ impl EvidenceTable {
                 ));
             });
         } else if let NamespaceRecord::Inode(inode) = record {
-            for (stripe, shared) in iter_required_stripes(&inode.attributes) {
+            for (stripe, shared) in iter_required_stripes(inode) {
                 self.update_evidence(stripe, |evidence| {
                     evidence.directory_attributes = Some(shared)
                 });
@@ -97,8 +100,8 @@ impl Evidence {
         let mut defects = Vec::from_iter(self.wrong_shard.map(Defect::WrongShard));
         defects.extend(self.misplaced_name.clone().map(Defect::WrongStripe));
         if id.stripe_index() > 0 {
-            let stored = self.inode.as_ref().map(|inode| &inode.attributes);
-            defects.extend(find_stripe_defect(id, stored, self.directory_attributes));
+            let required = self.directory_attributes.as_ref();
+            defects.extend(find_stripe_defect(id, self.inode.as_ref(), required));
             defects.extend(self.references.first().map(|_| Defect::ReferencedStripe));
         }
         let is_linked_directory = self.inode.as_ref().is_some_and(|inode| {

@@ -14,12 +14,12 @@ use flushline_protocol::{
 use flushline_transport::{Connector, Topology};
 
 use super::cluster::{Leaders, run_on_leaders, run_on_verified_cluster};
-use super::stripes::{SharedAttributes, get_shared_attributes};
+use super::stripes::get_shared_attributes;
 use super::{ClusterError, Defect, MAX_PROBLEMS, Problem, RecordSource, Report, find_problems};
 
 const MAX_PROBLEMS_PER_PASS: usize = 4096;
 /// Only root may enter a recreated directory, because its permissions are unknown.
-const RECREATED_PERMISSIONS: SharedAttributes = (0o700, 0, 0);
+const RECREATED_PERMISSIONS: (u16, u32, u32) = (0o700, 0, 0);
 
 pub trait RepairEnvironment {
     fn get_time(&self) -> FileTime;
@@ -64,11 +64,12 @@ impl Repair<'_> {
         let mut planned = Vec::new();
         for problem in &report.problems {
             let Some(correction) = self.plan_correction(leaders, problem)? else { continue };
-            if let Correction::PutDirectory(stripe, shared) = correction
+            if let Correction::PutStripe(stripe, shared) = &correction
                 && matches!(problem.defect, Defect::MissingStripe { .. })
             {
                 // This resets the change count of stripe 0.
-                planned.push((Correction::PutDirectory(stripe.to_directory(), shared), None));
+                let directory = stripe.to_directory();
+                planned.push((Correction::PutDirectory(directory, shared.permissions), None));
             }
             planned.push((correction, Some(problem)));
         }
@@ -132,17 +133,17 @@ impl Repair<'_> {
             | Defect::MissingRoot
             | Defect::StrayEntries(_)
             | Defect::StrayStripe { .. } => {
-                let is_missing = leaders.read_attributes(directory)?.is_none();
+                let is_missing = leaders.read_inode(directory)?.is_none();
                 is_missing.then_some(Correction::PutDirectory(directory, RECREATED_PERMISSIONS))
             }
             Defect::MissingStripe { .. } | Defect::DifferingStripe { .. } => {
-                let attributes = leaders.read_attributes(directory)?;
-                let shared = attributes.as_ref().and_then(get_shared_attributes);
-                shared.map(|shared| Correction::PutDirectory(id, shared))
+                let shared =
+                    leaders.read_inode(directory)?.as_ref().and_then(get_shared_attributes);
+                shared.map(|shared| Correction::PutStripe(id, shared))
             }
             Defect::DanglingEntry { parent, ref name, .. } => {
                 let (parent, name) = (parent.find_stripe(name), name.clone());
-                let has_parent = leaders.read_attributes(parent)?.is_some();
+                let has_parent = leaders.read_inode(parent)?.is_some();
                 has_parent.then_some(Correction::SetEntry { parent, name, child: None })
             }
             Defect::Orphan(kind) => self.orphan_directory.map(|directory| {

@@ -66,7 +66,9 @@ pub enum Defect {
     MissingStripe { directory: InodeId },
     #[error("is a stripe of {directory}, which is not a linked directory")]
     StrayStripe { directory: InodeId },
-    #[error("is a stripe of directory {directory}, but differs from it in kind, mode or owner")]
+    #[error(
+        "is a stripe of directory {directory}, but differs from it in kind, mode, owner, ACLs or project"
+    )]
     DifferingStripe { directory: InodeId },
     #[error("is a hidden stripe, but an entry refers to it")]
     ReferencedStripe,

@@ -4,8 +4,8 @@
 //! soon as any other entry follows that scan.
 
 use flushline_namespace::key::{Key, Table};
-use flushline_namespace::record_change;
 use flushline_namespace::value::{decode_child, decode_inode};
+use flushline_namespace::{record_change, replace_copied_xattrs};
 use flushline_protocol::{
     Attributes, Child, ConnectionId, Correction, CorrectionBatch, Effect, EntryLabel, FileKind,
     FileTime, Inode, InodeId,
@@ -83,19 +83,18 @@ impl ExecutedState {
             (&Correction::PutDirectory(_, permissions), None) => {
                 vec![Effect::CreateInode(build_directory(id, permissions, time))]
             }
+            (Correction::PutStripe(_, shared), None) => {
+                let mut stripe = build_directory(id, shared.permissions, time);
+                replace_copied_xattrs(&mut stripe, &shared.xattrs);
+                vec![Effect::CreateInode(stripe)]
+            }
             (_, None) => return Ok(None),
-            (&Correction::PutDirectory(_, (mode, uid, gid)), Some(inode)) => {
-                update_inode(inode, &|attributes| {
-                    (attributes.mode, attributes.uid, attributes.gid) = (
-                        mode & MODE_MASK | attributes.mode & flushline_protocol::ACL_FLAG,
-                        uid,
-                        gid,
-                    );
-                    // The change count of stripe 0 may cancel that of a stripe that is lost.
-                    if id.is_striped() {
-                        attributes.device = 0;
-                    }
-                })
+            (&Correction::PutDirectory(_, permissions), Some(inode)) => {
+                update_inode(inode, &|attributes| set_permissions(attributes, permissions))
+            }
+            (Correction::PutStripe(_, shared), Some(mut stripe)) => {
+                replace_copied_xattrs(&mut stripe, &shared.xattrs);
+                update_inode(stripe, &|attributes| set_permissions(attributes, shared.permissions))
             }
             (&Correction::SetLinkCount(_, link_count), Some(inode)) => {
                 update_inode(inode, &|attributes| attributes.link_count = link_count)
@@ -121,6 +120,15 @@ impl ExecutedState {
 }
 
 const MODE_MASK: u16 = 0o7777;
+
+fn set_permissions(attributes: &mut Attributes, (mode, uid, gid): (u16, u32, u32)) {
+    attributes.mode = mode & MODE_MASK | attributes.mode & flushline_protocol::ACL_FLAG;
+    (attributes.uid, attributes.gid) = (uid, gid);
+    // The change count of stripe 0 may cancel that of a stripe that is lost.
+    if attributes.id.is_striped() {
+        attributes.device = 0;
+    }
+}
 
 fn build_directory(id: InodeId, (mode, uid, gid): (u16, u32, u32), time: FileTime) -> Inode {
     Inode::from(Attributes {

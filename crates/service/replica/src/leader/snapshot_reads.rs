@@ -149,6 +149,7 @@ fn is_simple_read(request: &Request) -> bool {
             | LookupParent
             | Getattr
             | GetPermissions
+            | GetAcls
             | Readdir
             | Readlink
             | Getxattr

@@ -176,6 +176,11 @@ pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
         Operation::Mkdir { id, .. } | Operation::MkdirWithUmask { id, .. } => {
             is_origin || id.has_stripe_on(shard)
         }
+        Operation::Setxattr { inode, name, value, .. } if !is_origin => {
+            let is_copied = flushline_protocol::ACL_XATTRS.contains(&&name[..])
+                || name == flushline_protocol::PROJECT_XATTR;
+            is_copied && !value.is_empty() && inode.has_stripe_on(shard)
+        }
         Operation::Import { entries, .. } => {
             is_origin
                 || entries

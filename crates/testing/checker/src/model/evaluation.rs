@@ -5,9 +5,10 @@ use std::ops::ControlFlow;
 use flushline_history::Completion;
 use flushline_protocol::Errno::{self, *};
 use flushline_protocol::{
-    Attributes, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition, MAX_GRANT_IDS,
-    MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, MAX_QUOTAS_PER_CALL, Name, Operation, OperationResult,
-    PackedEntries, RequestId, Sequence, ShardId, Success,
+    ACCESS_ACL_XATTR, Attributes, Child, Credentials, DEFAULT_ACL_XATTR, EncodedAcls, FileKind,
+    FileTime, Inode, InodeId, LogPosition, MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_PAGE_ENTRIES,
+    MAX_QUOTAS_PER_CALL, Name, Operation, OperationResult, PackedEntries, RequestId, Sequence,
+    ShardId, Success,
 };
 
 use super::{CallTime, CompactInode, Effect, EntryKey, Footprint, Object, PageRange, StateView};
@@ -92,6 +93,15 @@ pub(super) struct Evaluation<'a> {
 }
 
 impl<'a> Evaluation<'a> {
+    fn get_acls(&mut self, id: InodeId) -> Checked<EncodedAcls> {
+        let mut inode = self.read_inode(id)?;
+        let Attributes { id, kind, mode, uid, gid, .. } = inode.attributes;
+        let permissions = flushline_protocol::Permissions { id, kind, mode, uid, gid };
+        let [access, default] = [ACCESS_ACL_XATTR, DEFAULT_ACL_XATTR]
+            .map(|name| inode.xattrs.remove(name).unwrap_or_default());
+        Ok(EncodedAcls { permissions, access, default })
+    }
+
     fn run_operation(&mut self, operation: &Operation) -> Checked {
         use Operation::*;
         require_condition(self.caller.groups.len() <= MAX_GROUP_COUNT, EINVAL)?;
@@ -102,16 +112,9 @@ impl<'a> Evaluation<'a> {
             TraverseParent { directory, .. } => self.traverse(*directory, None),
             Getattr { inode } => self.getattr(*inode),
             GetPermissions { inode } => {
-                let Attributes { id, kind, mode, uid, gid, .. } =
-                    self.read_inode(*inode)?.attributes;
-                Ok(Success::Permissions(flushline_protocol::Permissions {
-                    id,
-                    kind,
-                    mode,
-                    uid,
-                    gid,
-                }))
+                Ok(Success::Permissions(self.get_acls(*inode)?.permissions))
             }
+            GetAcls { inode } => Ok(Success::Acls(Box::new(self.get_acls(*inode)?))),
             Readdir { directory, after, limit } => self.readdir(*directory, after.as_ref(), *limit),
             Readlink { inode } => self.readlink(*inode),
             Getxattr { inode, name } => self.getxattr(*inode, name),

@@ -188,6 +188,7 @@ impl Transcriber {
             // Scenarios lack these, so another read of the same inode stands for them.
             LookupParent { directory }
             | GetPermissions { inode: directory }
+            | GetAcls { inode: directory }
             | GetDeleted { inode: directory }
             | LockFile { inode: directory, .. }
             | UnlockFile { inode: directory, .. }

@@ -68,7 +68,8 @@ impl Generator {
             2..5 => self.sample_creation(OperationKind::Mkdir, false),
             5 => self.sample_import_with(|random| (name.clone(), sample_acl(random))),
             6 => Operation::Getxattr { inode, name },
-            7..10 => Operation::Getxattr { inode, name: ACCESS_ACL_XATTR.into() },
+            7 => Operation::GetAcls { inode },
+            8..10 => Operation::Getxattr { inode, name: ACCESS_ACL_XATTR.into() },
             10 => Operation::Removexattr { inode, name },
             11..13 => {
                 let mode = Some(sample_mode(random));

@@ -71,6 +71,7 @@ impl GrantBuilder<'_> {
             | Operation::TraverseParent { directory: inode, .. }
             | Operation::Getattr { inode }
             | Operation::GetPermissions { inode }
+            | Operation::GetAcls { inode }
             | Operation::Readlink { inode }
             | Operation::Getxattr { inode, .. }
             | Operation::Listxattr { inode } => self.add_inode(inode, options).map(|_| None),
