@@ -5,6 +5,6 @@
 **Cause.** The notification that starts the writeback returns no result, and the mount kept no error of such a write. It also accepted a partial one, whose byte
 count the kernel ignores.
 
-**Fix.** A writeback writes all its bytes or fails, and the next unlock of the file gets its error.
+**Fix.** A writeback writes all its bytes or fails, and each lock owner gets that error from its next unlock.
 
 **Test.** tests/reproducers/data/unlock-hides-failed-writeback.py

@@ -366,6 +366,98 @@ END"#,
     assert_eq!(output, "b'one'\nb'two'\n");
 }
 
+/// Release 0.2 extended the object of a hole only after it had created it, and did not sync an extension.
+#[test]
+fn hole_keeps_its_size_if_its_object_is_short() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    let output = mounts.run_script(&format!(
+        "truncate -s 5000 a/file
+        {} -name $(stat -c %i a/file) -exec truncate -s 0 {{}} +
+        head -c 5000 /dev/zero | cmp - b/file
+        echo end >> b/file
+        stat -c %s a/file",
+        mounts.format_command("find")
+    ));
+    assert_eq!(output, "5004\n");
+}
+
+/// LOSS-97
+#[test]
+fn first_appends_of_two_mounts_follow_the_hole() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    for index in 0..20 {
+        mounts.cluster.run(&format!("fs create /{index}"));
+        mounts.cluster.run(&format!("fs truncate 5000 /{index}"));
+        let paths = ["a", "b"].map(|mount| mounts.path().join(format!("{mount}/{index}")));
+        let barrier = std::sync::Barrier::new(paths.len());
+        std::thread::scope(|scope| {
+            for path in &paths {
+                let (mut file, barrier) =
+                    (File::options().append(true).open(path).unwrap(), &barrier);
+                scope.spawn(move || {
+                    barrier.wait();
+                    file.write_all(b"x").unwrap();
+                });
+            }
+        });
+        assert!(fs::read(&paths[0]).unwrap() == [&[0; 5000][..], b"xx"].concat(), "file {index}");
+    }
+}
+
+#[test]
+fn follower_beside_a_local_writer_sees_the_append_of_the_other_mount() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &[]) else { return };
+    mounts.run_script("echo header > a/file");
+    let file = File::options().read(true).write(true).open(mounts.path().join("a/file")).unwrap();
+    let mut appender = File::options().append(true).open(mounts.path().join("b/file")).unwrap();
+    std::thread::scope(|scope| {
+        let follower = scope.spawn(|| {
+            for offset in 7..27 {
+                appender.write_all(b"x").unwrap();
+                wait_until("the append is read", || file.read_at(&mut [0], offset).unwrap() == 1);
+            }
+        });
+        while !follower.is_finished() {
+            file.write_all_at(b"h", 0).unwrap();
+        }
+    });
+}
+
+/// The mount reads the buffers of a long append itself.
+#[test]
+fn long_append_has_the_result_of_a_local_file_with_any_buffer() {
+    let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["python3"]) else { return };
+    mounts.run_script(
+        r#"python3 - <<'END'
+import ctypes, fcntl, mmap, os
+LIBC, DATA = ctypes.CDLL(None), bytes(range(251)) * 100
+
+def append_all(path):
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.write(descriptor, DATA)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    counts = [os.write(descriptor, DATA), os.writev(descriptor, [DATA[:7], b""] * 500)]
+    counts.append(os.writev(descriptor, [DATA] * 60))
+    # It includes the page that the write holds locked.
+    counts.append(os.write(descriptor, memoryview(mmap.mmap(descriptor, 0))[-9000:]))
+    memory = mmap.mmap(-1, 3 * mmap.PAGESIZE)
+    memory.write(DATA[: len(memory)])
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    assert LIBC.mprotect(ctypes.c_void_p(address + 2 * mmap.PAGESIZE), mmap.PAGESIZE, 0) == 0
+    size = os.fstat(descriptor).st_size
+    count = LIBC.write(descriptor, ctypes.c_void_p(address), len(memory))
+    assert 0 < count < len(memory) and os.pread(descriptor, len(memory), size) == DATA[:count]
+    os.ftruncate(descriptor, size)
+    counts.append(os.write(descriptor, DATA))
+    os.close(descriptor)
+    return counts
+
+assert append_all("a/file") == append_all("expected")
+END
+        cmp expected b/file"#,
+    );
+}
+
 #[test]
 fn fallocate_clears_setuid_unless_the_caller_has_cap_fsetid() {
     let Some(mounts) = DataMounts::start(SINGLE_SHARD, &["setpriv", "fallocate"]) else { return };

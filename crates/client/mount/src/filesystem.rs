@@ -254,7 +254,7 @@ impl fuser::Filesystem for Filesystem {
         let (state, thread) = (self.state.clone(), request.into());
         let operation = self.add_object_status(async move {
             if handle.is_none() {
-                state.report_before_stat(thread, node).await;
+                state.report_before_stat(thread, node).await?;
             }
             state.get_attributes(thread, node).await
         });

@@ -176,7 +176,11 @@ impl MountState {
                 call => return Ok(call),
             }
         };
-        let call = self.run_blocking(wait_for_call).await.unwrap_or(SystemCall::Hidden);
+        let call = match thread.read_system_call() {
+            SystemCall::Running => self.run_blocking(wait_for_call).await.ok(),
+            call => Some(call),
+        };
+        let call = call.unwrap_or(SystemCall::Hidden);
         let may_continue_call =
             file.lock_state().split_call.take().is_some_and(|call| position.is_next_of(&call));
         let unknown_call = position.to_unknown_call(data.len());

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use flushline_client::{Attributes, FileKind, FileTime, TimeChange, to_block_count, to_file_time};
+use flushline_client::{
+    Attributes, Error, Failure, FileKind, FileTime, TimeChange, to_block_count, to_file_time,
+};
 use fuser::INodeNo;
 
 use super::file::WriteLog;
@@ -102,15 +104,11 @@ impl MountState {
         file: &Arc<DataFile>,
         saved: &Attributes,
     ) -> Option<ObjectStatus> {
-        let error = tokio::select! {
-            biased;
-            result = self.measure_object(file) => match result {
-                Ok(status) => return status,
-                Err(error) => error,
-            },
-            () = async { self.sleep_for(self.get_operation_timeout()).await } => {
-                std::io::ErrorKind::TimedOut.into()
-            }
+        let result = self.run_with_timeout(self.get_operation_timeout(), self.measure_object(file));
+        let error = match result.await {
+            Some(Ok(status)) => return status,
+            Some(Err(error)) => error,
+            None => std::io::ErrorKind::TimedOut.into(),
         };
         tracing::warn!(inode = %file.inode, %error, "cannot read the length of the object");
         let (length, time) = (file.lock_state().length.max(saved.size), saved.mtime);
@@ -118,13 +116,22 @@ impl MountState {
     }
 
     /// Must precede a getattr whose times the caller sees, because a later report would change the ctime again.
-    pub async fn report_before_stat(&self, thread: ThreadId, node: INodeNo) {
-        if let Some(file) = self.find_data_file(node)
-            && !file.lock_state().may_exceed_quota
-            && self.get_purpose(thread).is_none()
-        {
-            // The timer repeats a report that fails.
-            _ = Box::pin(self.report_writes(&file)).await;
+    /// It fails only if the service or the data directory has not answered within the timeout.
+    pub async fn report_before_stat(&self, thread: ThreadId, node: INodeNo) -> Result<(), Error> {
+        let file = self.find_data_file(node).filter(|file| {
+            let state = file.lock_state();
+            state.writes.has_unreported_writes() && !state.may_exceed_quota
+        });
+        let Some(file) = file.filter(|_| self.get_purpose(thread).is_none()) else { return Ok(()) };
+        let report = self.run_with_timeout(self.get_operation_timeout(), self.report_writes(&file));
+        match Box::pin(report).await {
+            // A failed read gives `EAGAIN`.
+            None
+            | Some(Err(DataError::Service(Error::Failed(
+                Failure::TimedOut | Failure::Unavailable,
+            )))) => Err(Failure::Unavailable.into()),
+            // The writer gets any other error from its `close`.
+            Some(_) => Ok(()),
         }
     }
 

@@ -63,9 +63,19 @@ impl MountState {
         timeout: Duration,
         call: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
+        self.run_with_timeout(timeout, self.run_in_slot(&INSPECTION_SLOTS, call)).await?.ok()
+    }
+
+    /// Unlike Tokio's timeout, it works outside the runtime, and sets no timer if `future` is ready at once.
+    pub(super) async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
         tokio::select! {
-            result = self.run_in_slot(&INSPECTION_SLOTS, call) => result.ok(),
-            () = self.sleep_for(timeout) => None,
+            biased;
+            value = future => Some(value),
+            () = async { self.sleep_for(timeout).await } => None,
         }
     }
 

@@ -40,6 +40,8 @@ pub(super) struct KernelCache {
     pub version: Option<DataVersion>,
     /// The kernel's size, or `None` if the kernel may have discarded the reply that changed it.
     size: Option<u64>,
+    /// Whether the kernel may not have `size` yet.
+    is_being_corrected: bool,
     /// Whether an internal setattr is to set the kernel's size.
     is_size_forced: bool,
     /// No cached page starts at or beyond this offset.
@@ -65,7 +67,7 @@ impl KernelCache {
     }
 
     pub fn may_have_size(&self, size: u64) -> bool {
-        self.size.is_none_or(|known| known == size)
+        self.is_being_corrected || self.size.is_none_or(|known| known == size)
     }
 
     /// Must precede the successful reply to a write or an allocation that the kernel takes to end at `end_offset`.
@@ -198,15 +200,19 @@ impl MountState {
         impl Drop for Correction<'_> {
             fn drop(&mut self) {
                 let cache = &mut self.file.lock_state().kernel_cache;
-                cache.is_size_forced = false;
+                (cache.is_being_corrected, cache.is_size_forced) = (false, false);
                 cache.size.take_if(|_| !self.is_complete);
             }
         }
 
         let (node, write_count) = (file.get_node(), file.lock_state().writes.write_count);
-        // Each reply with another size resets it.
-        if file.lock_state().kernel_cache.size.replace(length) == Some(length) {
-            return;
+        {
+            let cache = &mut file.lock_state().kernel_cache;
+            // Each reply with another size resets it.
+            if cache.size.replace(length) == Some(length) {
+                return;
+            }
+            cache.is_being_corrected = true;
         }
         let mut correction = Correction { file, is_complete: false };
         if self.update_node(node, |node| node.writer_count == 0).unwrap_or(true) {
@@ -270,17 +276,15 @@ impl MountState {
 
     /// Returns once the object has the stores to the shared mappings of `file`.
     pub(super) async fn write_back_mappings(&self, file: &DataFile) -> std::io::Result<()> {
-        if file.may_have_dirty_pages() {
-            self.evict_pages(file.get_node(), 0).await
-        } else {
-            Ok(())
+        let may_have_dirty_pages = {
+            let state = file.lock_state();
+            state.mappable_count > 0 && state.kernel_cache.may_have_pages_from(0)
+        };
+        if may_have_dirty_pages {
+            self.evict_pages(file.get_node(), 0).await?;
+            // Older kernels do not wait for a writeback that had begun before, as in `munmap`.
+            self.wait_for_changes(file.get_node()).await?;
         }
-    }
-}
-
-impl DataFile {
-    pub(super) fn may_have_dirty_pages(&self) -> bool {
-        let state = self.lock_state();
-        state.mappable_count > 0 && state.kernel_cache.may_have_pages_from(0)
+        Ok(())
     }
 }

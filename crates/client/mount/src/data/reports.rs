@@ -3,6 +3,7 @@
 //! A writer reports the length. The service's size is lowered only to a length that was measured after that size
 //! was read, and the object is measured again afterwards.
 
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -50,6 +51,9 @@ impl MountState {
 
     /// Schedules a repair, for the case that no running call removes the mismatch. `ctime` is the service's.
     pub(super) fn record_size_mismatch(&self, file: &Arc<DataFile>, ctime: FileTime) {
+        if self.get_root_client().access().is_read_only {
+            return;
+        }
         let mismatch = SizeMismatch { ctime, start_time: Instant::now(), check_count: 0 };
         file.lock_state().size_mismatch.get_or_insert(mismatch);
         self.start_timer(file);
@@ -72,8 +76,7 @@ impl MountState {
             let error = result.await.err();
             let errno = error.map(|error| self.handle_data_error(&error));
             // The file's next write, close or open tries again.
-            let is_refused = self.is_fenced()
-                || [Some(fuser::Errno::EDQUOT), Some(fuser::Errno::EROFS)].contains(&errno);
+            let is_refused = self.is_fenced() || errno == Some(fuser::Errno::EDQUOT);
             let (mut tables, mut state) = (self.lock_tables(), file.lock_state());
             state.size_mismatch.take_if(|_| is_refused);
             state.has_timer = !is_refused
@@ -189,11 +192,10 @@ impl MountState {
             if cause == ExcessCause::Unknown && age < TRUNCATION_TIMEOUT {
                 self.sleep_for((age / 4).max(MIN_POLL_INTERVAL)).await;
                 saved = Some(self.fetch_attributes(file.get_node()).await?);
-            } else if cause == ExcessCause::Unknown && current.block_count() == 0 {
-                // The truncation of a hole begins in the service, so this completes it.
-                let (file, size) = (Arc::clone(file), current.size);
-                let extend = move || file.find_object()?.map_or(Ok(()), |it| it.extend(size));
-                self.run_blocking(extend).await?;
+            } else if cause == ExcessCause::Unknown
+                && current.block_count() == 0
+                && self.extend_hole(file, current.size).await?
+            {
                 excess_start = None;
             } else {
                 saved = self.save_length(file, count, status.length).await?;
@@ -203,6 +205,17 @@ impl MountState {
                 // That may have replaced another mount's report.
                 (reported, excess_start) = (None, None);
             }
+        }
+    }
+
+    /// The truncation of a hole begins in the service, so this completes it. Returns false if the data directory
+    /// cannot have a file of `size`.
+    async fn extend_hole(&self, file: &Arc<DataFile>, size: u64) -> io::Result<bool> {
+        let file = Arc::clone(file);
+        let extend = move || file.find_object()?.map_or(Ok(()), |object| object.extend(size));
+        match self.run_blocking(extend).await {
+            Err(error) if error.kind() == ErrorKind::FileTooLarge => Ok(false),
+            result => result.map(|()| true),
         }
     }
 

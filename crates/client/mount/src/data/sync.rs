@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use fuser::{FileHandle, INodeNo, ReplyEmpty, Request};
 use futures_util::{StreamExt, stream};
@@ -21,14 +22,20 @@ pub(super) struct ErrorLog {
     last_errno: i32,
     /// Whether no `fsync` has returned the last error yet.
     is_unseen: bool,
-    /// A page of a shared mapping was lost, and no unlock has failed since. The kernel itself tells `fsync` and `close`.
-    pub mapping_errno: Option<i32>,
+    /// The lost pages of shared mappings, which only an unlock needs. The kernel itself tells `fsync` and `close`.
+    mapping_error_count: u64,
+    last_mapping_errno: i32,
 }
 
 impl ErrorLog {
     /// Returns the count for a new descriptor, which gets an earlier error only if nobody has seen that.
     pub fn sample_errors(&self) -> u64 {
         self.error_count - u64::from(self.is_unseen)
+    }
+
+    pub fn record_mapping_error(&mut self, errno: i32) {
+        self.mapping_error_count += 1;
+        self.last_mapping_errno = errno;
     }
 
     fn check_errors(&self, seen_count: u64) -> io::Result<()> {
@@ -71,13 +78,27 @@ impl MountState {
         self.run_blocking(move || file.record_errors(|| object.flush())).await
     }
 
-    /// Returns once other mounts can see all writes to `node`, those through a shared mapping too.
-    pub async fn flush_data(&self, node: INodeNo) -> Result<(), DataError> {
+    /// Returns the first `seen_error_count` of a lock owner for [`Self::flush_data`].
+    pub fn count_mapping_errors(&self, node: INodeNo) -> u64 {
+        self.find_data_file(node).map_or(0, |file| file.lock_state().errors.mapping_error_count)
+    }
+
+    /// Returns once other mounts can see all writes to `node`, those through a shared mapping too. Each lock owner
+    /// has a `seen_error_count`, and so gets a failed writeback once.
+    pub async fn flush_data(
+        &self,
+        node: INodeNo,
+        seen_error_count: &AtomicU64,
+    ) -> Result<(), DataError> {
         let Some(file) = self.find_data_file(node) else { return Ok(()) };
         self.write_back_mappings(&file).await?;
         self.report_writes(&file).await?;
-        let errno = file.lock_state().errors.mapping_errno.take();
-        errno.map_or(Ok(()), |errno| Err(io::Error::from_raw_os_error(errno).into()))
+        let errors = &file.lock_state().errors;
+        let count = errors.mapping_error_count;
+        match seen_error_count.swap(count, Ordering::Relaxed) < count {
+            true => Err(io::Error::from_raw_os_error(errors.last_mapping_errno).into()),
+            false => Ok(()),
+        }
     }
 
     /// Whether a close of `handle` needs [`Self::report_before_close`].

@@ -150,7 +150,7 @@ impl MountState {
             task.await.inspect_err(|error| {
                 if mode == WriteMode::Writeback {
                     let errno = state.handle_data_error(error).code();
-                    file.lock_state().errors.mapping_errno = Some(errno);
+                    file.lock_state().errors.record_mapping_error(errno);
                 }
             })
         };

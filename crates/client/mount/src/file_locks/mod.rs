@@ -183,9 +183,10 @@ impl MountState {
     }
 
     fn find_or_add_owner(&self, request: LockRequest) -> Arc<Owner> {
+        let error_count = self.count_mapping_errors(request.node);
         let owners = &mut self.lock_owner_tables().owners;
         let entry = owners.entry(request.to_key()).or_insert_with(|| OwnerEntry {
-            owner: Arc::new(Owner::new(request.node)),
+            owner: Arc::new(Owner::new(request.node, error_count)),
             files: FxHashMap::default(),
         });
         entry.files.insert(request.file, None);

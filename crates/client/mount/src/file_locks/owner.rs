@@ -1,6 +1,7 @@
 //! The calls of one lock owner to the service.
 
 use std::io::ErrorKind;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use flushline_client::{Errno, Error, FileLock, LockFamily, LockHandle, LockRange};
@@ -19,6 +20,8 @@ pub(super) struct Owner {
     pub calls: tokio::sync::Mutex<CallState>,
     /// Apart from `calls`, because a write needs it while a call waits for that write.
     locks: Mutex<HeldLocks>,
+    /// How many failed writebacks of the file precede the owner, or have failed one of its releases.
+    seen_error_count: AtomicU64,
 }
 
 #[derive(Default)]
@@ -51,8 +54,9 @@ impl CallState {
 }
 
 impl Owner {
-    pub fn new(node: INodeNo) -> Self {
-        Self { node, calls: Default::default(), locks: Mutex::default() }
+    pub fn new(node: INodeNo, seen_error_count: u64) -> Self {
+        let seen_error_count = seen_error_count.into();
+        Self { node, calls: Default::default(), locks: Mutex::default(), seen_error_count }
     }
 
     pub fn lock_held_locks(&self) -> MutexGuard<'_, HeldLocks> {
@@ -151,7 +155,7 @@ impl MountState {
         let is_downgrade =
             !lock.is_exclusive && owner.lock_held_locks().ranges.find_conflict(lock).is_some();
         if is_conversion || is_downgrade {
-            self.flush_before_release(owner.node).await.map_err(|error| error.errno)?;
+            self.flush_before_release(owner).await.map_err(|error| error.errno)?;
         }
         let request_time = read_boot_time();
         match handle.try_lock(lock).await {
@@ -201,7 +205,7 @@ impl MountState {
         if !has_unknown_outcome && !owner.lock_held_locks().ranges.has_overlap(range) {
             return Ok(());
         }
-        self.flush_before_release(owner.node).await.map_err(|error| error.errno)?;
+        self.flush_before_release(owner).await.map_err(|error| error.errno)?;
         self.send_unlock(owner, calls, range).await.map_err(|error| error.errno)
     }
 
@@ -221,7 +225,7 @@ impl MountState {
             return Ok(());
         }
         // After a revocation, this discards the pages that a shared mapping has changed.
-        let flush_result = self.flush_before_release(owner.node).await;
+        let flush_result = self.flush_before_release(owner).await;
         if owner.is_revoked() {
             owner.revoke_locks(calls);
         } else if flush_result.as_ref().is_err_and(|error| error.is_transient) {
@@ -245,10 +249,10 @@ impl MountState {
         flush_result.map_err(|error| ReleaseError { is_transient: false, ..error }).and(result)
     }
 
-    async fn flush_before_release(&self, node: INodeNo) -> Result<(), ReleaseError> {
+    async fn flush_before_release(&self, owner: &Owner) -> Result<(), ReleaseError> {
         let result = async {
-            self.wait_for_changes(node).await?;
-            self.flush_data(node).await
+            self.wait_for_changes(owner.node).await?;
+            self.flush_data(owner.node, &owner.seen_error_count).await
         };
         result.await.map_err(|error| ReleaseError {
             errno: self.handle_data_error(&error),

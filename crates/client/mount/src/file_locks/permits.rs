@@ -108,7 +108,7 @@ impl MountState {
 
     /// Waits for the pending changes that a lock on `node` may protect. Fails with `TimedOut` after the timeout of an
     /// operation.
-    pub(super) async fn wait_for_changes(&self, node: INodeNo) -> io::Result<()> {
+    pub async fn wait_for_changes(&self, node: INodeNo) -> io::Result<()> {
         let mut ids: Vec<_> = (self.lock_owner_tables().changes.iter())
             .filter_map(|(id, change)| (change.node == node || change.is_abandoned).then_some(*id))
             .collect();
