@@ -5,6 +5,8 @@ mod browser;
 #[path = "report/chromium.rs"]
 mod chromium;
 mod common;
+#[path = "report/figures.rs"]
+mod figures;
 
 use std::fs;
 

@@ -1,5 +1,7 @@
 //! `flushline run`, end to end on real processes.
 
+#[path = "run/combined_features.rs"]
+mod combined_features;
 mod common;
 #[path = "run/distributed_check.rs"]
 mod distributed_check;

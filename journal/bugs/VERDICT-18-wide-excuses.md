@@ -16,3 +16,6 @@
 - **Tests.** `checker/tests/histories/refusals.rs` and `tests/reproducers/simulation/timeout-disables-refusal-rule.py`. No
   shipped mutant leaks a subscription, so the third change has no test in the suite.
   A build whose relayed connections never expire passed 70 seeds with relays, so those seeds leave no such subscription.
+- **With leases,** the mutant still passed 4 of 16 seeds: operations timed out at the end of the overload, it refused all later ones, and so no answer
+  ended the excuse. The script had been set to `leases = "never"`. A failure now excuses refusals for at most 10 s after it and after the last fault. The
+  script uses the default again, and requires a verdict other than `pass` on 16 seeds.

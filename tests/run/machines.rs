@@ -27,23 +27,27 @@ schedule = { external_faults = true, min_healthy_s = 5 }
 "#;
 const SERVER_AGENTS: [usize; 3] = [0, 1, 2];
 
-struct ExternalRun {
+pub struct ExternalRun {
     run: TestRun,
     agents: TestAgents,
 }
 
 impl ExternalRun {
     fn start(options: &str) -> Self {
+        Self::start_campaign(EXTERNAL_CAMPAIGN, options)
+    }
+
+    pub fn start_campaign(text: &str, options: &str) -> Self {
         let [server, load, check] = ["roles = ['server']", "roles = ['load']", "roles = ['check']"];
         let agents = TestAgents::start_with_keys(&[server, server, server, load, check]);
         let options = format!("--inventory {} {options}", agents.inventory_path().display());
-        let external = Self { run: TestRun::start(Some(EXTERNAL_CAMPAIGN), &options), agents };
+        let external = Self { run: TestRun::start(Some(text), &options), agents };
         external.wait_for_progress();
         external
     }
 
     /// Waits until every replica has applied further entries.
-    fn wait_for_progress(&self) {
+    pub fn wait_for_progress(&self) {
         let mut start_lsns = None;
         wait_until("every replica applies entries", || {
             let Some(lsns) = self.fetch_frontiers() else { return false };
@@ -65,7 +69,7 @@ impl ExternalRun {
     }
 
     /// Calls `while_down` with the disk file of the replica of shard 0 on each agent.
-    fn restart_agents(&mut self, indexes: &[usize], while_down: impl Fn(&Path)) {
+    pub fn restart_agents(&mut self, indexes: &[usize], while_down: impl Fn(&Path)) {
         indexes.iter().for_each(|&index| self.agents.kill_agent(index));
         indexes.iter().for_each(|&index| while_down(&self.find_first_disk(index)));
         indexes.iter().for_each(|&index| self.agents.restart_agent(index));
@@ -78,7 +82,7 @@ impl ExternalRun {
         find_first(find_first(self.agents.agent_path(index).join("deployments")).join("disks"))
     }
 
-    fn finish(mut self, expected_code: i32) -> Report {
+    pub fn finish(mut self, expected_code: i32) -> Report {
         let report = self.run.wait_for_report(expected_code);
         run_command(&mut self.run.build_command("check"), expected_code);
         assert_eq!(list_processes(self.agents.path()).len(), self.agents.processes.len());

@@ -1,6 +1,5 @@
 # Bug: VERDICT-18
-# Race: the seed must make the mutant refuse a call of an idle process
-# Seconds: 5
+# Seconds: 15
 # Cores: 1
 """One early timeout turns the rule `unjustified-refusal` off for the rest of the run, so a seeded bug gets `pass`.
 
@@ -16,7 +15,7 @@ cluster = { shards = 1, replicas = 1 }
 cpu.slowdown = 55
 network.client_processes = 1
 namespace.files = 100
-load = { clients = 4, ops_per_s = 20, operation_deadline_s = 2, leases = "never" }
+load = { clients = 4, ops_per_s = 20, operation_deadline_s = 2 }
 phases = [{ duration_s = 5 }, { duration_s = 3, ops_per_s = 20000 }, { duration_s = 15 }]
 require = { offered_load_percent = 1, max_timeouts = 100000 }
 """
@@ -26,9 +25,9 @@ FAULTS = f'faults = [{{ kind = "power-loss", target = "shard", at_s = 0.5, durat
 def shows_bug():
     options = ["--mutant", "refusal-outlasts-backlog"]
     require(run_seed(0, CAMPAIGN, *options)["violations"], "the mutant is not detected without a fault")
-    verdict = run_seed(0, CAMPAIGN + FAULTS, *options)["verdict"]
-    print(f"after an early timeout: {verdict}")
-    return verdict == "pass"
+    verdicts = [run_seed(seed, CAMPAIGN + FAULTS, *options)["verdict"] for seed in range(16)]
+    print(f"after an early timeout: {verdicts}")
+    return "pass" in verdicts
 
 
 run_reproducer(shows_bug)

@@ -262,6 +262,12 @@ pub struct SlowOperation {
     pub shard: Option<ShardId>,
     pub scheduled: Timestamp,
     pub latency: Duration,
+    /// Absent in the report of an earlier release.
+    #[serde(default)]
+    pub net_latency: Option<Duration>,
+    /// It timed out, or was lost or evicted.
+    #[serde(default)]
+    pub lacks_result: bool,
     /// Whether it counts toward the healthy latency.
     pub is_healthy: bool,
     /// Divides `latency`.

@@ -183,7 +183,8 @@ fn describe_fault(FaultRecord { id, description, start_s, end_s, .. }: &FaultRec
 }
 
 fn render_shards(report: &Report, x: &Axis) -> Markup {
-    let shard_count = f64::from(report.shard_count);
+    // `shards` includes the added ones.
+    let shard_count = report.shards.len().max(report.shard_count.into()) as f64;
     let height = MAX_SHARD_ROWS_HEIGHT.min(20.0 * shard_count);
     let mut y = Axis::new_linear(shard_count, 64, "", TOP_MARGIN..TOP_MARGIN + height);
     let shards = y.ticks.iter().map(|tick| tick.0).filter(|&shard| shard < shard_count);

@@ -52,13 +52,15 @@ pub fn render_crashes(report: &Report, directory: &RunDirectory) -> Markup {
     }
 }
 
-/// Returns the latest fault that had the crashed replica as a target at the time of `crash`.
+/// Returns the latest fault that had the crashed replica as a target at the time of `crash`, or else
+/// another of its shard: some faults also cut the power of their target's peers.
 fn find_fault<'a>(report: &'a Report, crash: &CrashSummary) -> Option<&'a FaultRecord> {
     let time_s = (crash.time - report.load_start_time).as_secs_f64();
     let faults = report.faults.iter().filter(|fault| {
-        fault.targets.contains(&crash.replica) && (fault.start_s..=fault.end_s).contains(&time_s)
+        fault.targets.iter().any(|target| target.shard == crash.replica.shard)
+            && (fault.start_s..=fault.end_s).contains(&time_s)
     });
-    faults.max_by(|first, second| first.start_s.total_cmp(&second.start_s))
+    faults.max_by_key(|fault| (fault.targets.contains(&crash.replica), fault.id))
 }
 
 fn render_details(crash: &CrashSummary, directory: &RunDirectory) -> Markup {

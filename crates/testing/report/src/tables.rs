@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use flushline_campaign::{CoverageGroup, Report};
+use flushline_checker::Stall;
 use flushline_history::RunDirectory;
 use flushline_protocol::ReplicaStatus;
 use maud::{Markup, html};
@@ -42,11 +43,12 @@ pub fn render_coverage(report: &Report) -> Markup {
     ];
     let list_reached = |group| coverage.reached.get(&group).into_iter().flatten();
     let outcomes = [
-        ("completed", &operations.completed),
+        ("completed requests", &operations.completed),
         ("cross-shard", &operations.cross_shard),
         ("provisional and lost", &operations.provisional_lost),
         ("timed out", &operations.timed_out),
         ("refused", &operations.refused),
+        ("not offered", &(report.operations.scheduled - report.operations.offered)),
     ];
     html! {
         section #coverage {
@@ -84,10 +86,18 @@ fn render_counts<'a>(
     }
 }
 
-pub fn render_longest_stalls(report: &Report) -> Markup {
-    let stalls = report.measurements.stalls.iter();
+/// Returns the longest stalls by their judged duration, and the one that is longest with its outage.
+fn list_longest_stalls(report: &Report, is_quorum_intact: bool) -> Vec<(Option<Duration>, &Stall)> {
+    let stalls =
+        report.measurements.stalls.iter().filter(|it| it.is_quorum_intact == is_quorum_intact);
     let mut stalls = Vec::from_iter(stalls.map(|stall| (report.measure_stall(stall), stall)));
     stalls.sort_by_key(|&(judged_duration, _)| std::cmp::Reverse(judged_duration));
+    let longest_index = (0..stalls.len()).rev().max_by_key(|&index| stalls[index].1.duration);
+    let is_listed = |index| index < MAX_LISTED_STALLS || Some(index) == longest_index;
+    stalls.into_iter().enumerate().filter(|it| is_listed(it.0)).map(|it| it.1).collect()
+}
+
+pub fn render_longest_stalls(report: &Report) -> Markup {
     let format_ms = |duration: Duration| format!("{:.1}", 1000.0 * duration.as_secs_f64());
     html! {
         @for (is_quorum_intact, title) in [(true, "Longest with an intact quorum"), (false, "Longest after the return of a lost quorum")] {
@@ -98,7 +108,7 @@ pub fn render_longest_stalls(report: &Report) -> Markup {
                     @if !is_quorum_intact { th.number { "With the outage, ms" } }
                     th.number { "Start, s" } th { "Shard" } th { "Fault" }
                 }
-                @for (judged_duration, stall) in stalls.iter().filter(|(_, stall)| stall.is_quorum_intact == is_quorum_intact).take(MAX_LISTED_STALLS) {
+                @for (judged_duration, stall) in list_longest_stalls(report, is_quorum_intact) {
                     tr {
                         td.number { (judged_duration.map_or("not judged".into(), format_ms)) }
                         @if !is_quorum_intact { td.number { (format_ms(stall.duration)) } }

@@ -1,7 +1,7 @@
 //! The sequence diagram of a violation. It is a table with one row per step, so that text wraps.
 
 use flushline_campaign::Report;
-use flushline_checker::{Actor, Step, Violation};
+use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_history::RunDirectory;
 use maud::{Markup, html};
 
@@ -31,7 +31,8 @@ pub fn render_violation(
                 .scroll tabindex="0" { (render_diagram(violation, &read_frontiers(directory, violation))) }
                 p.note {
                     "s1r0 is replica 0 of shard 1, c3#7 is request 7 of client 3, and 2:15 is term 2, \
-                     LSN 15. Flushed positions come from the disk traces, after each step."
+                     LSN 15. Flushed positions come from the disk traces, after each step. A leader learns \
+                     of them later, and may act only on what it has learned."
                 }
             }
             @if let Some(crash) = &violation.crash {
@@ -45,8 +46,20 @@ pub fn render_violation(
     }
 }
 
+/// Returns the index of the step that breaks the rule.
+fn find_offending_step(violation: &Violation) -> Option<usize> {
+    violation.evidence.iter().rposition(|step| match violation.rule {
+        // The history shows this violation only later, once the entries are committed.
+        Rule::EarlyProvisionalReply => {
+            matches!((step.actor, step.peer), (Actor::Server(_), Some(Actor::Client(_))))
+        }
+        _ => step.time == violation.time,
+    })
+}
+
 fn render_diagram(violation: &Violation, frontiers: &[ShardFrontiers]) -> Markup {
-    let actors = list_actors(&violation.evidence);
+    let (actors, offending_index) =
+        (list_actors(&violation.evidence), find_offending_step(violation));
     html! {
         table.sequence style={ "--spacing:" (LIFELINE_SPACING) "px" } {
             thead {
@@ -67,7 +80,7 @@ fn render_diagram(violation: &Violation, frontiers: &[ShardFrontiers]) -> Markup
                 }
             }
             @for (index, step) in violation.evidence.iter().enumerate() {
-                tr.last[index + 1 == violation.evidence.len() && step.time == violation.time] {
+                tr.last[Some(index) == offending_index] {
                     td.number { (format!("{:.3}", 1000.0 * subtract_times(step.time, violation.time))) }
                     td.lifelines { (render_arrow(step, &actors)) }
                     td.event { b { (step.actor) @if let Some(peer) = step.peer { " → " (peer) } ": " } (step.text) }

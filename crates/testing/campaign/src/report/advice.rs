@@ -102,9 +102,17 @@ impl Report {
     }
 
     fn advise_on_requirement(&self, campaign: &Campaign, key: &str) -> Advice {
-        let text = match key.split('.').next().unwrap_or(key) {
-            "offered_load_percent" | "max_timeouts" | "max_refused_operations" => {
+        let mut names = campaign.require.load.keys();
+        let own_key = names.find_map(|name| key.strip_prefix(&format!("load.{name}.")));
+        let text = match own_key.unwrap_or(key).split('.').next().unwrap_or(key) {
+            "offered_load_percent" | "max_timeouts" | "max_refused_operations" | "max_failed_operations" => {
                 return self.advise_lower_load(campaign, "the cluster did not serve the whole load");
+            }
+            "max_latency_ms" if own_key.is_some() => {
+                format!("see the slowest operations for what exceeds require.{key}; lower the rate of that phase or group, or shorten the faults in it")
+            }
+            "succeeded_operations" | "finished_workers" => {
+                format!("lengthen the phase, or give the phase or group more operations, so that it meets require.{key}")
             }
             "completed_operations" => "raise load.ops_per_s, or add a phase so that the load lasts".into(),
             "effective_faults" | "effective_faults_percent" => {

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Percentiles, Report};
 
+/// How often an agent samples the counters of its kernel.
+const USAGE_SAMPLE_INTERVAL_S: f64 = 0.25;
+
 /// In the order in which they run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -138,6 +141,11 @@ pub struct SlowOperationSummary {
     pub start_s: f64,
     pub is_healthy: bool,
     pub latency_ms: f64,
+    #[serde(default)]
+    pub net_latency_ms: Option<f64>,
+    /// It timed out, or was lost or evicted.
+    #[serde(default)]
+    pub lacks_result: bool,
     pub waits_ms: BTreeMap<WaitCause, f64>,
 }
 
@@ -170,6 +178,11 @@ impl FinishTimes {
 }
 
 impl Phase {
+    /// Returns the time over which `machines` were measured, unless the samples are too coarse for it.
+    pub fn get_measured_s(&self) -> Option<f64> {
+        Some(self.finish_s.p90 - self.start_s).filter(|&seconds| seconds >= USAGE_SAMPLE_INTERVAL_S)
+    }
+
     /// Adds up the machines with servers, or those without.
     pub fn sum_usage(&self, has_servers: bool) -> MachineUsage {
         let machines = self.machines.iter().filter(|machine| machine.has_servers == has_servers);
@@ -192,7 +205,9 @@ impl fmt::Display for Phase {
         if let Some(finishes) = self.describe_finishes() {
             write!(formatter, " ({finishes})")?;
         }
-        if let Some(percentages) = self.sum_usage(true).core_s.compute_percentages() {
+        if let Some(percentages) =
+            self.get_measured_s().and(self.sum_usage(true).core_s.compute_percentages())
+        {
             let shares = percentages.into_iter().zip(CoreSeconds::CAUSE_NAMES);
             let shares = shares.filter(|(percent, _)| *percent >= 0.5);
             let shares =
@@ -219,7 +234,8 @@ impl fmt::Display for SlowOperationSummary {
         if let Some(shard) = self.shard {
             write!(formatter, " on s{shard}")?;
         }
-        write!(formatter, " at {:.1} s: {}", self.start_s, self.describe_waits())
+        let ending = if self.lacks_result { "; no result" } else { "" };
+        write!(formatter, " at {:.1} s: {}{ending}", self.start_s, self.describe_waits())
     }
 }
 
@@ -253,6 +269,8 @@ impl Report {
                 start_s: (operation.scheduled - self.load_start_time).as_secs_f64(),
                 is_healthy: operation.is_healthy,
                 latency_ms: to_milliseconds(operation.latency),
+                net_latency_ms: operation.net_latency.map(to_milliseconds),
+                lacks_result: operation.lacks_result,
                 waits_ms: waits.map(|(&cause, &wait)| (cause, to_milliseconds(wait))).collect(),
             }
         });

@@ -46,7 +46,7 @@ impl UnverifiedSend {
         findings.report_violation(select_rule(sent, is_read), time, replica.shard, || {
             let step = explain_message(replica, time, sent);
             let reason = if position.lsn > frontier {
-                format!("while a quorum had flushed the log only to LSN {frontier}")
+                format!("while it knew of a quorum of flushes only to LSN {frontier}")
             } else {
                 "although another entry is committed at that LSN".into()
             };

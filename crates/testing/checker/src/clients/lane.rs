@@ -88,6 +88,9 @@ pub(super) struct Lane {
     pub returned_operations: Vec<Box<PendingOperation>>,
     /// Those of `returned_operations` that `inputs` has yet to invoke.
     named_operations: FxHashMap<RequestId, PendingOperation>,
+    /// The mutations that ended unsent, with the time of that. A session fails those just before the
+    /// operation that reports its eviction, which may be in the next window.
+    suspect_failures: Vec<(Timestamp, PendingOperation)>,
     pub outboxes: BTreeMap<ShardId, Batch<ShardInput>>,
 }
 
@@ -104,6 +107,21 @@ fn find_fault_blocking_fsync(
     let covered =
         operations.filter(|operation| operation.provisional.is_some_and(|reply| reply < invoked));
     covered.filter_map(|mutation| faults.find_cause(mutation.invocation.shard, time)).max()
+}
+
+fn report_refusal(
+    time: Timestamp,
+    operation: &PendingOperation,
+    may_be_full: bool,
+    findings: &mut Findings,
+) {
+    let step = operation.explain_event(time, "is refused");
+    let reason = if may_be_full {
+        "although its process had no other operation pending"
+    } else {
+        "although no provisional mutation that it depends on has timed out"
+    };
+    findings.report_step(Rule::UnjustifiedRefusal, operation.invocation.shard, step, reason, []);
 }
 
 impl Lane {
@@ -125,6 +143,7 @@ impl Lane {
             lent_slots,
             returned_operations,
             named_operations,
+            suspect_failures: Vec::new(),
             outboxes,
         }
     }
@@ -174,6 +193,9 @@ impl Lane {
                 Some(slot) => self.operations[slot.to_index()] = *operation,
                 None => _ = self.named_operations.insert(operation.invocation.id, *operation),
             }
+        }
+        if let Some(&(time, _)) = self.inputs.front() {
+            self.check_suspect_failures(time, &mut outputs.findings);
         }
         while let Some((time, input)) = self.inputs.pop_front_if(|(time, _)| *time < end) {
             self.prefetch_state();
@@ -460,17 +482,15 @@ impl Lane {
         }
         session.add_completion(operation, now, completion, &mut outputs.findings);
         if operation.provisional.is_none() && !completion.is_unsent() {
+            operation.lacks_result = completion.get_position().is_none();
             let is_needed = |shard| session.needs_shard(operation, shard);
             outputs.latency.record_result(operation, now.time, blocked_until, is_needed, faults);
-            if completion.get_position().is_none() {
-                outputs.latency.count_failure(now.time);
-            }
         }
         if operation.is_faulted && is_mutation {
             self.faulted_mutations.add_mutation(id, now.time);
         }
         let CompletionSummary::Replied(_, errno) = completion else {
-            return self.fail_operation(now.time, slot, completion, outputs);
+            return self.fail_operation(now.time, slot, completion, faults, outputs);
         };
         self.process.get_contact(shard).add_result(operation.invoked.time, now.time);
         let counts = &mut outputs.counts;
@@ -488,11 +508,17 @@ impl Lane {
         time: Timestamp,
         slot: Slot,
         completion: CompletionSummary,
+        faults: &FaultTimeline,
         outputs: &mut LaneOutputs,
     ) {
         let (mut operation, counts) = (self.operations[slot.to_index()], &mut outputs.counts);
         let Invocation { id, shard, version, lacks_id, .. } = operation.invocation;
         counts.failed += 1;
+        if completion == CompletionSummary::Evicted {
+            self.suspect_failures.retain(|(failure_time, other)| {
+                other.invocation.id.client != id.client || time - *failure_time >= MAX_REFUSAL_DELAY
+            });
+        }
         match completion {
             CompletionSummary::NotSent | CompletionSummary::Refused => counts.refused += 1,
             CompletionSummary::RefusedByShard => {
@@ -510,6 +536,7 @@ impl Lane {
             CompletionSummary::Evicted | CompletionSummary::Replied(..) => {}
         }
         let session = &self.sessions[operation.invocation.session_index as usize];
+        let is_unresolved = session.unresolved.contains_key(&id.sequence);
         let contact = self.process.get_contact(shard).clone();
         let is_refused = completion == CompletionSummary::Refused;
         operation.ready = operation.ready.max(session.last_delayed_result);
@@ -520,14 +547,12 @@ impl Lane {
                 .max(contact.last_delayed_result);
             // A client knows a shard once that has answered.
             if contact.saved_lsn > Lsn(0) && time - operation.invoked.time < MAX_REFUSAL_DELAY {
-                self.check_refusal(time, &operation, is_refused, &mut outputs.findings);
+                self.check_refusal(time, &operation, is_refused, faults, &mut outputs.findings);
             }
         }
         if !is_refused {
             self.process.get_contact(shard).add_failure(time);
-            self.process
-                .unresolved
-                .extend(session.unresolved.contains_key(&id.sequence).then_some(id));
+            self.process.unresolved.extend(is_unresolved.then_some(id));
         }
         // A client refuses an operation at once or behind a backlog that the shard is serving. It gives
         // up at the deadline if it cannot send it.
@@ -548,47 +573,32 @@ impl Lane {
 
     /// `operation` has ended unsent at once, although its shard is known.
     fn check_refusal(
-        &self,
+        &mut self,
         time: Timestamp,
         operation: &PendingOperation,
         is_refused: bool,
+        faults: &FaultTimeline,
         findings: &mut Findings,
     ) {
-        let Invocation { id, shard, version, is_mutation, session_index, .. } =
-            operation.invocation;
+        let Invocation { version, is_mutation, session_index, .. } = operation.invocation;
         // Earlier versions may record a refusal as `NotSent` too.
         let may_be_full = is_refused || version < HistoryVersion::Fourth;
-        let is_justified = may_be_full && self.process.may_have_backlog()
-            || !is_refused && self.sessions[session_index as usize].may_fail_dependent(operation)
-            || !is_refused && is_mutation && self.is_eviction_next(id.client, time);
-        if !is_justified {
-            let step = operation.explain_event(time, "is refused");
-            let reason = if may_be_full {
-                "although its process had no other operation pending"
-            } else {
-                "although no provisional mutation that it depends on has timed out"
-            };
-            findings.report_step(Rule::UnjustifiedRefusal, shard, step, reason, []);
+        let is_justified = may_be_full && self.process.may_have_backlog(time, faults)
+            || !is_refused && self.sessions[session_index as usize].may_fail_dependent(operation);
+        if !is_justified && !is_refused && is_mutation {
+            self.suspect_failures.push((time, *operation));
+        } else if !is_justified {
+            report_refusal(time, operation, may_be_full, findings);
         }
     }
 
-    /// A session fails its unsent mutations just before the operation that reports its eviction.
-    fn is_eviction_next(&self, client: ClientId, time: Timestamp) -> bool {
-        let mut new_ids = FxHashMap::default();
-        let mut inputs =
-            self.inputs.iter().take_while(|(next, _)| *next - time < MAX_REFUSAL_DELAY);
-        inputs.any(|(_, input)| match *input {
-            ClientInput::Invoked { slot, invocation, .. } => {
-                new_ids.insert(slot.to_index(), invocation.id);
-                false
-            }
-            ClientInput::Completed(slot, CompletionSummary::Evicted) => {
-                let id = new_ids.get(&slot.to_index()).copied();
-                id.or_else(|| self.pending_ids[slot.to_index()])
-                    .is_some_and(|id| id.client == client)
-            }
-            _ => false,
-        })
+    /// Reports the `suspect_failures` that no eviction has followed in time. All inputs before `now` are handled.
+    pub fn check_suspect_failures(&mut self, now: Timestamp, findings: &mut Findings) {
+        let is_due = |(time, _): &mut (Timestamp, _)| now - *time >= MAX_REFUSAL_DELAY;
+        for (time, operation) in self.suspect_failures.extract_if(.., is_due) {
+            let may_be_full = operation.invocation.version < HistoryVersion::Fourth;
+            report_refusal(time, &operation, may_be_full, findings);
+        }
     }
 
     fn complete_fsync(

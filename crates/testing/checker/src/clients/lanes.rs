@@ -40,6 +40,7 @@ pub(crate) struct LaneReport {
 /// What remains in a group of lanes at the end of the history.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LaneSummary {
+    pub(super) findings: Findings,
     /// In the order of their invocations.
     pub(super) pending: Vec<PendingOperation>,
     pub(super) latency: LatencyRecorder,
@@ -164,16 +165,17 @@ impl Lanes {
     /// Tells the shards that the pending operations time out at `now`.
     pub fn abandon_operations(&mut self, now: Timestamp) -> Vec<LaneSummary> {
         let summarize_group = |group: &mut LaneGroup| {
-            let mut pending = Vec::new();
+            let (mut pending, mut findings) = (Vec::new(), Findings::default());
             let mut max_reply_counts = vec![0; self.shard_count.into()];
             for lane in &mut group.lanes {
+                lane.check_suspect_failures(END_OF_TIME, &mut findings);
                 pending.append(&mut lane.abandon_operations(now));
                 let counts = max_reply_counts.iter_mut().zip(&lane.process.contacts);
                 counts.for_each(|(sum, contact)| *sum += contact.max_reply_count);
             }
             pending.sort_by_key(|operation| operation.invoked.time);
             let latency = std::mem::take(&mut group.outputs.latency);
-            LaneSummary { pending, latency, max_reply_counts }
+            LaneSummary { pending, findings, latency, max_reply_counts }
         };
         self.groups.iter_mut().map(summarize_group).collect()
     }

@@ -263,6 +263,7 @@ impl Clients {
     /// subscriptions until they stop, so a recent read among them is normal.
     pub fn add_summary(&mut self, summary: LaneSummary, load_end: Timestamp) {
         let Self { liveness, findings, faults, .. } = self;
+        findings.merge_findings(summary.findings);
         if let Some(operation) =
             summary.pending.iter().find(|operation| operation.invocation.is_mutation)
         {

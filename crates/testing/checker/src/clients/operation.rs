@@ -30,6 +30,8 @@ pub(crate) struct PendingOperation {
     /// Where the order audit keeps the invocation and the provisional reply, if it does.
     pub order_indexes: [Option<usize>; 2],
     pub has_waited_for_lock: bool,
+    /// It has ended without one.
+    pub lacks_result: bool,
     /// For the report's causes of latency. The history has the first attempt only of some operations.
     pub first_attempt: EventSpan,
     pub lock_waits: EventSpan,
@@ -51,6 +53,7 @@ impl PendingOperation {
             provisional: None,
             order_indexes: [None; 2],
             has_waited_for_lock: false,
+            lacks_result: false,
             first_attempt: EventSpan::default(),
             lock_waits: EventSpan::default(),
             transaction_messages: EventSpan::default(),

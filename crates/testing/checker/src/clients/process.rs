@@ -1,9 +1,16 @@
 //! What is kept of one load process, whose clients share their credits and their backlog.
 
+use std::time::Duration;
+
 use flushline_protocol::{Lsn, RequestId, ShardId, Term, Timestamp};
 use rustc_hash::FxHashSet;
 
 use super::overload::MIN_BACKLOG_DELAY;
+use crate::faults::FaultTimeline;
+
+/// Without a fault, the requests that failed operations left in the queues are gone after this time. A
+/// client that refuses everything gets no answer that would show it.
+const MAX_ABANDONED_REQUEST_AGE: Duration = Duration::from_secs(10);
 
 /// What one load process knows of one shard.
 #[derive(Clone, Default)]
@@ -69,10 +76,13 @@ impl LoadProcess {
         &mut self.contacts[index]
     }
 
-    /// Whether anything explains the refusal of an operation that `pending_count` no longer includes.
-    pub fn may_have_backlog(&self) -> bool {
+    /// Whether anything explains the refusal, at `now`, of an operation that `pending_count` no longer includes.
+    pub fn may_have_backlog(&self, now: Timestamp, faults: &FaultTimeline) -> bool {
+        let last_failure = self.contacts.iter().filter_map(|contact| contact.last_failure).max();
+        let disturbance =
+            last_failure.map(|time| faults.get_latest_end().unwrap_or(time).max(time));
         self.pending_count > 0
             || !self.unresolved.is_empty()
-            || self.contacts.iter().any(|contact| contact.last_failure.is_some())
+            || disturbance.is_some_and(|end| now - end < MAX_ABANDONED_REQUEST_AGE)
     }
 }

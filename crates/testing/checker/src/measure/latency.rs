@@ -172,7 +172,9 @@ impl LatencyRecorder {
     ) {
         let Invocation { id, kind, shard, scheduled, striped_directory, .. } = operation.invocation;
         let (latency, is_healthy) = (now - scheduled, !operation.is_faulted);
-        self.find_interval(now).record_latency(latency);
+        let interval = self.find_interval(now);
+        interval.record_latency(latency);
+        interval.failure_count += u64::from(operation.lacks_result);
         let net_latency = latency - faults.sum_outages(scheduled..now, &is_needed);
         if net_latency < latency {
             self.net_after_outages.record_latency(net_latency);
@@ -185,7 +187,18 @@ impl LatencyRecorder {
             let outages = faults.iter_outages(scheduled, &is_needed);
             let waits = list_waits(operation, now, blocked_until, outages);
             let waits = divide_latency(scheduled..now, &waits);
-            SlowOperation { id, kind, shard, scheduled, latency, is_healthy, waits }
+            let (net_latency, lacks_result) = (Some(net_latency), operation.lacks_result);
+            SlowOperation {
+                id,
+                kind,
+                shard,
+                scheduled,
+                latency,
+                net_latency,
+                lacks_result,
+                is_healthy,
+                waits,
+            }
         };
         let [slowest, slowest_net, slowest_healthy] = &mut self.rankings;
         slowest.add_operation(latency, id, describe_operation);
@@ -224,11 +237,6 @@ impl LatencyRecorder {
 
     pub fn record_fsync_recovery(&mut self, delay: Duration) {
         self.fsync_recovery.record_latency(delay);
-    }
-
-    /// Declares that an operation which was recorded at `now` has no result.
-    pub fn count_failure(&mut self, now: Timestamp) {
-        self.find_interval(now).failure_count += 1;
     }
 }
 

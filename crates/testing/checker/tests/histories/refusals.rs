@@ -146,3 +146,33 @@ fn shard_refuses_a_transaction_only_after_a_long_wait() {
         assert_eq!(history.list_broken_rules(), expected, "after {wait_s} s");
     }
 }
+
+/// A client that refuses everything never gets the answer that would end the excuse.
+#[test]
+fn timeout_excuses_refusals_for_ten_seconds_at_most() {
+    for (delay_s, is_violation) in [(9, false), (11, true)] {
+        let mut history = History::new();
+        history.run_mutation(build_unlink(A, "f"), REMOVED);
+        let id = history.invoke_sync(build_lookup(A, "g"));
+        history.complete_operation(id, Completion::TimedOut);
+        history.advance_time(Duration::from_secs(delay_s));
+        refuse_lookup(&mut history);
+        assert_eq!(history.list_broken_rules().contains(&Rule::UnjustifiedRefusal), is_violation);
+    }
+}
+
+/// VERDICT-76. For one of the offsets, a window of 128 ms ends between the two completions.
+#[test]
+fn eviction_in_the_next_window_explains_an_unsent_mutation() {
+    for offset_us in (0..140_000).step_by(500) {
+        let mut history = History::new();
+        history.record_client(ClientEvent::SessionCreated(ClientId(1)));
+        history.run_mutation(build_unlink(A, "g"), Err(Errno::ENOENT));
+        history.advance_time(Duration::from_micros(offset_us));
+        let [sent, unsent] = ["f", "g"].map(|name| history.invoke_sync(build_unlink(A, name)));
+        history.complete_operation(unsent, Completion::NotSent);
+        history.advance_time(Duration::from_micros(600));
+        history.complete_operation(sent, Completion::Evicted);
+        assert!(!history.list_broken_rules().contains(&Rule::UnjustifiedRefusal), "{offset_us} us");
+    }
+}

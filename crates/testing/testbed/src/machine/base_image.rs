@@ -50,8 +50,9 @@ pub(super) fn open_base_image(
         .filter(|entry| !is_mountpoint(&entry.path()))
         .map(|entry| RunDirectory::new(entry.path()).base_image_path(shard))
         .find_map(|other_path| {
-            read_matching_description(&other_path, &recipe)
-                .filter(|_| fs::hard_link(&other_path, &path).is_ok())
+            read_valid_description(&other_path).filter(|description| {
+                description.recipe == recipe && fs::hard_link(&other_path, &path).is_ok()
+            })
         });
     let base = match earlier {
         Some(Description { checksum, digests, .. }) => {
@@ -69,21 +70,26 @@ pub(super) fn open_base_image(
     Ok(base)
 }
 
+/// Whether the file `image_path` has the modification time that it had when the run opened it.
+pub(super) fn is_base_unmodified(image_path: &Path) -> bool {
+    read_valid_description(image_path).is_some()
+}
+
 /// Sends no request to a network or FUSE filesystem at `path`.
 fn is_mountpoint(path: &Path) -> bool {
     statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT, StatxFlags::empty())
         .is_ok_and(|status| status.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
 }
 
-fn read_matching_description(image_path: &Path, recipe: &Value) -> Option<Description> {
+/// Returns `None` if the image is another user's, or has been modified.
+fn read_valid_description(image_path: &Path) -> Option<Description> {
     let metadata = image_path
         .symlink_metadata()
         .ok()
         .filter(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())?;
     let description: Description =
         serde_json::from_slice(&fs::read(get_description_path(image_path)).ok()?).ok()?;
-    (description.recipe == *recipe && description.modified == metadata.modified().ok()?)
-        .then_some(description)
+    (description.modified == metadata.modified().ok()?).then_some(description)
 }
 
 #[cfg(test)]
@@ -106,7 +112,9 @@ mod tests {
         assert_eq!(open_image(2, "first"), first_digest);
         assert_ne!(open_image(3, "second"), first_digest);
         let file = fs::File::open(parent.path().join("1/images/s0.base")).unwrap();
+        assert!(is_base_unmodified(&parent.path().join("2/images/s0.base")));
         file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert!(!is_base_unmodified(&parent.path().join("2/images/s0.base")));
         assert_ne!(open_image(4, "first"), first_digest);
     }
 }

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::TestExtension;
+use super::base_image::is_base_unmodified;
 
 type DiskReader = Box<dyn Fn(IoCommand) -> Result<Bytes, IoError> + Sync>;
 
@@ -115,7 +116,9 @@ impl TestExtension {
                 Ok(checkpoint) if checkpoint.position().lsn >= applied => {
                     // A replaced disk has another base, or none.
                     let base_path = self.directory.base_image_path(server.replica.shard);
-                    let image = image.filter(|image| image.base_path() == Some(&base_path));
+                    let image = image.filter(|image| {
+                        image.base_path() == Some(&base_path) && is_base_unmodified(&base_path)
+                    });
                     let is_unchanged = move |offset, length: u32| {
                         image
                             .as_ref()

@@ -103,7 +103,7 @@ impl DependencyAudit {
             let path = own.map_or(object.to_string(), |own| format!("{object} and {own}"));
             let message = format!(
                 "{replica} replied provisionally to {}, which depends through {path} on {other} at \
-                 LSN {lsn}, while a quorum had flushed the log only to LSN {frontier}",
+                 LSN {lsn}, while it knew of a quorum of flushes only to LSN {frontier}",
                 request.describe_call()
             );
             let text = format!("the provisional reply to {}; saved to LSN {frontier}", request.id);
