@@ -15,7 +15,7 @@ from data_helpers import VolatileFilesystem
 from mount_support import Cluster
 from reproducer import IS_CONTROL, run_reproducer
 
-SEED, ROUND_COUNT = int(os.environ.get("FLUSHLINE_SEED", 1)), int(os.environ.get("FLUSHLINE_ROUND_COUNT", 60))
+SEED, ROUND_COUNT = int(os.environ.get("FLUSHLINE_SEED", "1")), int(os.environ.get("FLUSHLINE_ROUND_COUNT", "60"))
 
 
 def run_test():

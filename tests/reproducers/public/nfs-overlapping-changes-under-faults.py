@@ -16,7 +16,7 @@ from mount_support import Cluster
 from public_helpers import mount_nfs_client, start_nfs_server
 from reproducer import IS_CONTROL, run_reproducer
 
-SEED, ROUND_COUNT = int(os.environ.get("FLUSHLINE_SEED", 1)), int(os.environ.get("FLUSHLINE_ROUND_COUNT", 30))
+SEED, ROUND_COUNT = int(os.environ.get("FLUSHLINE_SEED", "1")), int(os.environ.get("FLUSHLINE_ROUND_COUNT", "30"))
 
 
 def run_test():

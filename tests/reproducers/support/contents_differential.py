@@ -13,7 +13,16 @@ import random
 import signal
 import time
 
-from contents_model import APPENDS, KINDS, PAGE_BYTES, QUOTA_BYTES, REFUSED_KINDS, Change, generate_change, list_possible_contents
+from contents_model import (
+    APPENDS,
+    KINDS,
+    PAGE_BYTES,
+    QUOTA_BYTES,
+    REFUSED_KINDS,
+    Change,
+    generate_change,
+    list_possible_contents,
+)
 from mount_support import try_call
 from reproducer import wait_until
 
