@@ -48,9 +48,10 @@ def main():
     if (pid := os.fork()) == 0:
         try:
             call_as_other_user()
-        finally:
             os._exit(0)
-    os.waitpid(pid, 0)
+        finally:
+            os._exit(1)
+    assert os.waitpid(pid, 0)[1] == 0, "the calls of uid 2000 were not made"
     requests = [
         {"op": "stat", "path": "/home/file"},
         {"op": "setattr", "path": "/home/other", "size": 1, "caller": OWNER},

@@ -40,6 +40,8 @@ pub(super) struct FileState {
     /// The object's last known length.
     pub length: u64,
     pub user_count: usize,
+    /// Whether this mount has removed the file's last name, so that `object` stays until the kernel forgets the file.
+    is_removed: bool,
     /// The descriptors that are open for reading and writing, as a shared mapping needs.
     pub mappable_count: usize,
     /// Whether this mount has created the file with its layout, and not yet its object.
@@ -105,12 +107,34 @@ impl Drop for DataUser {
         state.user_count -= 1;
         state.mappable_count -= usize::from(self.is_mappable);
         // Closing a deleted object frees its blocks, so it follows the unlock.
-        let _object = if state.user_count == 0 { state.object.take() } else { None };
+        let _object =
+            if state.user_count == 0 && !state.is_removed { state.object.take() } else { None };
         drop(state);
     }
 }
 
+impl DataUser {
+    /// This mount has removed the last name of the file.
+    pub fn record_removal(self) {
+        self.file.lock_state().is_removed = true;
+    }
+}
+
 impl MountState {
+    /// Opens the object of `node` if it is about to lose its last name. An `O_PATH` descriptor or a bind mount has no
+    /// handle that would keep the collector from deleting it. A file server would need a round trip for each removal,
+    /// and NFS keeps no open file that another machine deletes.
+    pub async fn open_before_removal(&self, node: INodeNo) -> Option<DataUser> {
+        self.get_data_directory().filter(|directory| directory.kind == FilesystemKind::Local)?;
+        let last = self.update_node(node, |node| node.last_attributes).ok()?;
+        if last.link_count != 1 || last.block_count() == 0 {
+            return None;
+        }
+        let file = self.get_data_file(node)?;
+        let user = file.add_user();
+        self.run_short_call(move || file.find_object()).await.ok()?.map(|_| user)
+    }
+
     /// Returns `None` without a data directory. A `node` that the kernel does not have gets a state of its own.
     pub(super) fn get_data_file(&self, node: INodeNo) -> Option<Arc<DataFile>> {
         let directory = self.get_data_directory()?;

@@ -13,6 +13,7 @@ use flushline_protocol::OperationKind;
 
 use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node};
+use crate::data::DataUser;
 use crate::internal::refresh::UnlinkGuard;
 use crate::kernel::Location;
 use crate::state::{MountState, ignore_missing};
@@ -26,7 +27,9 @@ impl MountState {
     ) -> Result<(), Error> {
         let expected = self.lock_tables().kernel.take_locked_child(thread, &location);
         let _guard = self.begin_unlink_of_child(client, thread, &location, expected).await?;
+        let data_user = self.open_removed_child(expected).await;
         let removed = client.unlink(to_inode(location.parent), location.name).await?.value;
+        data_user.into_iter().for_each(DataUser::record_removal);
         let node = to_node(expected.map_or(removed, |child| child.id));
         if expected.is_none() {
             self.remove_extra_link(thread, node, true).await;
@@ -115,7 +118,14 @@ impl MountState {
             }
         }
         let rename = Operation::Rename { parent, name, new_parent, new_name, no_replace };
-        self.finish_move(thread, client.execute(rename).await?.success, target).await
+        let data_user = self.open_removed_child(target).await;
+        let response = client.execute(rename).await?;
+        data_user.into_iter().for_each(DataUser::record_removal);
+        self.finish_move(thread, response.success, target).await
+    }
+
+    async fn open_removed_child(&self, child: Option<Child>) -> Option<DataUser> {
+        self.open_before_removal(to_node(child?.id)).await
     }
 
     /// `child` is what the kernel has locked at `location`, if that is known.
