@@ -22,9 +22,10 @@ pub struct Arguments {
     /// Keep file contents in this directory, which all mounts of the cluster must share
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
-    // It saves a third of the requests in the path walks of users who do not own the directories
-    // (journal/acls.md). It is off because the mount then denies what an ACL grants; turn it on where none is used.
-    /// Let the kernel ignore ACLs, which speeds up paths. The service still enforces them
+    // Without a lease, it saves a third of the round trips in the path walks of users who do not own the directories
+    // (journal/bugs/SECURITY-46-check-mixed-mode-and-acl.md). It is off because `setfacl` and `getfacl` then fail;
+    // turn it on where no ACL is used.
+    /// Refuse the calls that read or change ACLs, which speeds up paths. Existing ACLs still decide access
     #[arg(long)]
     no_acls: bool,
     /// Send every read to the service instead of caching under leases, so that no result depends on this machine's clock

@@ -208,9 +208,8 @@ impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
         flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
-        if self.state.has_acls() {
-            flags |= InitFlags::FUSE_POSIX_ACL;
-        }
+        // Only the kernel checks `access`, `chdir` and the use of a FIFO or a socket, so it always needs the ACLs.
+        flags |= InitFlags::FUSE_POSIX_ACL;
         // A default ACL replaces the umask.
         flags |= InitFlags::FUSE_DONT_MASK;
         if self.has_data() {
@@ -816,14 +815,14 @@ impl fuser::Filesystem for Filesystem {
     ) {
         if get_internal_attributes(node).is_some() {
             return reply.error(fuser::Errno::ENODATA);
-        } else if let Err(errno) = self.state.check_acl_support(name.as_encoded_bytes()) {
-            return reply.error(fuser::Errno::from_i32(errno as i32));
         }
-        let (state, name) = (self.state.clone(), to_bytes(name));
+        let (state, caller, name) = (self.state.clone(), request.into(), to_bytes(name));
         // Only that namespace depends on the permissions of the inode.
-        let recheck =
-            name.starts_with(b"user.").then(|| state.prepare_recheck(request.into(), node));
+        let recheck = name.starts_with(b"user.").then(|| state.prepare_recheck(caller, node));
         let operation = async move {
+            if flushline_protocol::ACL_XATTRS.contains(&&name[..]) {
+                return state.get_acl(caller, node, name, capacity).await;
+            }
             let (state, name) = (&state, &name);
             let read = |client| async move { state.get_xattr(&client, node, name.clone()).await };
             match recheck {

@@ -11,7 +11,7 @@ use flushline_client::{Credentials, Error, Failure};
 use flushline_protocol::MAX_GROUP_COUNT;
 use fuser::Request;
 
-use crate::callers::threads::{MappedIds, ThreadId, ThreadStatus};
+use crate::callers::threads::{CAP_DAC_OVERRIDE, MappedIds, ThreadId, ThreadStatus};
 
 /// Linux's uid and gid for an identity that has no mapping.
 pub(crate) const OVERFLOW_ID: u32 = 65_534;
@@ -20,7 +20,7 @@ pub(crate) const OVERFLOW_ID: u32 = 65_534;
 #[derive(Clone, Copy)]
 pub(crate) struct RequestCaller {
     pub thread: ThreadId,
-    uid: Option<u32>,
+    pub uid: Option<u32>,
     gid: Option<u32>,
 }
 
@@ -34,6 +34,18 @@ impl RequestCaller {
     /// The result has no supplementary groups if they cannot be read.
     pub fn read_available_credentials(self) -> Credentials {
         read_caller(self).map_or_else(|_| self.to_credentials(), |(credentials, _)| credentials)
+    }
+
+    /// Whether a capability of the caller may override the permissions of some inode.
+    pub fn may_override_permissions(self) -> Result<bool, Error> {
+        Ok(self.uid == Some(0) || read_status(self.thread)?.has_permission_override(true))
+    }
+
+    /// Whether the caller is root with `CAP_DAC_OVERRIDE` over every inode, so that no ACL affects its access.
+    pub fn overrides_all_permissions(self) -> Result<bool, Error> {
+        Ok(self.uid == Some(0)
+            && !read_status(self.thread)?.lacks_capabilities(CAP_DAC_OVERRIDE)
+            && self.thread.read_mapped_ids().map_err(report_proc_error)?.is_none())
     }
 
     /// The result has no supplementary groups.

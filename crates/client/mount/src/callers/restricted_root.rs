@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use flushline_client::{AttributeChanges, Client, Credentials, Errno, Error, InodeId, TimeChange};
+use flushline_protocol::{ACL_XATTRS, LAYOUT_XATTR, PROJECT_XATTR};
 use fuser::INodeNo;
 
 use crate::callers::threads::{CAP_CHOWN, CAP_DAC_OVERRIDE, CAP_FOWNER, CAP_FSETID, ThreadId};
@@ -47,6 +48,26 @@ impl MountState {
             self.check_root_ownership(client, &scope, inode).await?;
         }
         Ok(())
+    }
+
+    /// Fails with `EPERM` if uid 0 may not change the extended attribute `name` of `inode`. The kernel checks an
+    /// ACL against the owner that it last saw, and no other name in `system.` at all.
+    pub async fn check_root_xattr(
+        &self,
+        client: &Client,
+        thread: ThreadId,
+        inode: InodeId,
+        name: &[u8],
+    ) -> Result<(), Error> {
+        let is_acl = ACL_XATTRS.contains(&name);
+        if !is_acl && name != LAYOUT_XATTR && name != PROJECT_XATTR {
+            return Ok(());
+        }
+        match read_root_scope(client, thread, CAP_FOWNER)? {
+            None => Ok(()),
+            Some(scope) if is_acl => self.check_root_ownership(client, &scope, inode).await,
+            Some(_) => Err(Errno::EPERM.into()),
+        }
     }
 
     /// Fails with `EPERM` if a chown would change the mode of `node`, and uid 0 may not do that.

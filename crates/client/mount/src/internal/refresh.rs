@@ -160,6 +160,22 @@ impl MountState {
         self.refresh_kernel_attributes(ThreadId::UNKNOWN, node).await;
     }
 
+    /// Keeps the kernel from caching the reply to the pending request of `thread` for an ACL of `node`. With
+    /// `is_outdated`, it first updates the kernel's copy of the inode.
+    pub async fn prevent_acl_caching(&self, thread: ThreadId, node: INodeNo, is_outdated: bool) {
+        // The thread of a refresh works under the lock, and has no other request pending.
+        let _guard = if self.get_purpose(thread) == Some(Purpose::RefreshAttributes(node)) {
+            None
+        } else {
+            _ = self.update_node(node, |node| {
+                node.attribute_copy.prepare_expiry(thread);
+                node.attribute_copy.needs_refresh |= is_outdated;
+            });
+            self.refresh_kernel_attributes(thread, node).await
+        };
+        self.expire_attributes(node);
+    }
+
     /// Returns the recorded attributes of the root if `thread` only opens the mountpoint to refresh
     /// another inode, which must not wait for the shards of the root.
     pub fn get_root_for_refresh(&self, thread: ThreadId) -> Option<Attributes> {

@@ -52,6 +52,8 @@ pub(crate) struct AttributeCopy {
     readers: Readers,
     /// Whether replies have differed since the last refresh began.
     pub needs_refresh: bool,
+    /// Whether the kernel learns of a change only from a reply, which it must therefore not discard.
+    relies_on_reply: bool,
     pub pending_unlink: Option<PendingUnlink>,
     /// Whether the kernel may count a link that it had already subtracted.
     pub has_extra_link: bool,
@@ -61,9 +63,18 @@ impl AttributeCopy {
     pub fn add_reader(&mut self, thread: ThreadId) {
         let is_only_reader = [Readers::None, Readers::One(thread)].contains(&self.readers);
         if is_only_reader && thread != ThreadId::UNKNOWN {
-            (self.readers, self.needs_refresh) = (Readers::One(thread), false);
+            self.readers = Readers::One(thread);
+            self.relies_on_reply |= std::mem::take(&mut self.needs_refresh);
         } else {
             self.readers = Readers::Several;
+        }
+    }
+
+    /// Must precede the refresh after which a request of `thread` makes the kernel discard pending replies.
+    pub fn prepare_expiry(&mut self, thread: ThreadId) {
+        self.add_reader(thread);
+        if self.readers == Readers::Several {
+            self.needs_refresh |= std::mem::take(&mut self.relies_on_reply);
         }
     }
 
@@ -90,6 +101,7 @@ impl AttributeCopy {
 
     pub(super) fn record_change(&mut self, old: &Attributes, new: &Attributes) {
         self.needs_refresh |= has_relevant_change(old, new);
+        self.relies_on_reply |= new.kind != FileKind::Directory && old.link_count != new.link_count;
     }
 }
 

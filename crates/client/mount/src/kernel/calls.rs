@@ -16,6 +16,7 @@
 use flushline_client::{Attributes, Child};
 use fuser::INodeNo;
 
+use super::acl_checks::AclCheck;
 use super::lookups::RenameSource;
 use super::moves::{DeferredCheck, DirectorySnapshot, RepeatedWalk};
 use super::nodes::Location;
@@ -27,6 +28,8 @@ pub(super) struct Call {
     pub retry: Option<Retry>,
     /// The reply to the latest getattr. The kernel checks the permission for the next lookup against it.
     pub checked_inode: Option<Attributes>,
+    /// The latest getattr, until a getxattr of an access ACL follows it.
+    pub acl_check: Option<AclCheck>,
     /// The directory of the latest getattr, if that belongs to `repeated_walk`.
     pub snapshot: Option<DirectorySnapshot>,
     /// What the latest lookup showed the kernel.

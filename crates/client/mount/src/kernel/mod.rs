@@ -8,10 +8,12 @@
 //! | Module | Inputs |
 //! |---|---|
 //! | `getattrs` | The permission checks of a walk, and `stat` |
+//! | `acl_checks` | The getxattr that completes a permission check |
 //! | `lookups` | Lookups, and the renames and removals that follow them |
 //! | `moves` | Directories that another client has moved |
 //! | `attribute_copy` | Replies that the kernel may apply out of order |
 
+mod acl_checks;
 mod attribute_copy;
 mod calls;
 mod getattrs;
@@ -26,6 +28,7 @@ use std::collections::VecDeque;
 use flushline_client_core::RecentMap;
 use fuser::INodeNo;
 
+pub(crate) use self::acl_checks::AclCheck;
 pub(crate) use self::attribute_copy::{AttributeReply, PendingUnlink, has_relevant_change};
 use self::calls::{Call, Retry};
 pub(crate) use self::getattrs::{Getattr, GetattrStart};

@@ -330,6 +330,36 @@ fn own_change_needs_a_refresh_only_after_another_reader() {
 }
 
 #[test]
+fn expiry_needs_a_refresh_only_if_it_can_discard_a_change() {
+    for (thread, expected) in [(THREAD, false), (OTHER_THREAD, true)] {
+        let mut nodes = Driver::new().kernel.nodes;
+        nodes.record_own_change(THREAD, Attributes { mode: 0o700, ..build_attributes(FILE) });
+        let copy = &mut nodes.get_node(FILE).unwrap().attribute_copy;
+        copy.prepare_expiry(thread);
+        assert_eq!(std::mem::take(&mut copy.needs_refresh), expected);
+        copy.prepare_expiry(thread);
+        assert!(!copy.needs_refresh);
+    }
+}
+
+#[test]
+fn acl_check_notices_a_mode_that_was_recorded_and_replaced() {
+    let build = |mode| Attributes { mode, uid: 1, ..build_attributes(FILE) };
+    let (plain, with_acl) = (build(0o640), build(0o660 | flushline_protocol::ACL_FLAG));
+    for (intermediate, expected) in [(plain, false), (build(0o660), false), (with_acl, true)] {
+        let mut kernel = Driver::new().kernel;
+        kernel.nodes.record_attributes(plain);
+        kernel.begin_acl_check(THREAD, plain, false);
+        kernel.nodes.record_attributes(intermediate);
+        kernel.nodes.record_attributes(plain);
+        assert!(kernel.take_acl_check(OTHER_THREAD, Some(2), FILE).is_none());
+        let check = kernel.take_acl_check(THREAD, Some(2), FILE).unwrap();
+        assert_eq!(kernel.may_use_other_mode(&check, plain.into()), expected);
+        assert!(kernel.take_acl_check(THREAD, Some(2), FILE).is_none());
+    }
+}
+
+#[test]
 fn unlink_is_pending_until_its_thread_continues_or_its_reply_is_old() {
     let (mut nodes, now) = (Driver::new().kernel.nodes, Instant::now());
     let copy = &mut nodes.get_node(FILE).unwrap().attribute_copy;

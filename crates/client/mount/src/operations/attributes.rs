@@ -216,6 +216,7 @@ impl MountState {
         mode: XattrMode,
     ) -> Result<(), Error> {
         self.check_acl_support(&name)?;
+        self.check_root_xattr(client, thread, to_inode(node), &name).await?;
         if name == CAPABILITY_XATTR {
             self.reset_capability_check(node);
         }
@@ -254,6 +255,7 @@ impl MountState {
                 .set_xattr(client, thread, node, name, Bytes::new(), XattrMode::Replace)
                 .await;
         }
+        self.check_root_xattr(client, thread, inode, &name).await?;
         let is_capability = name == CAPABILITY_XATTR;
         let status = if is_capability { read_status(thread)? } else { ThreadStatus::default() };
         if status.lacks_capabilities(CAP_SETFCAP) {

@@ -55,7 +55,11 @@ impl MountState {
         if node == INodeNo::ROOT {
             self.disable_data_calls(thread).await;
         }
-        self.lock_tables().kernel.finish_getattr(thread, attributes);
+        {
+            let kernel = &mut self.lock_tables().kernel;
+            kernel.finish_getattr(thread, attributes);
+            kernel.begin_acl_check(thread, attributes, getattr.is_creation_check);
+        }
         Ok(Some(self.prepare_reply(thread, attributes, ReplyKind::Getattr).await))
     }
 

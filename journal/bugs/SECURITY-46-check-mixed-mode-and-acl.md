@@ -1,0 +1,22 @@
+# SECURITY-46: a permission check combined the mode and the ACL of different states
+
+- **Found by:** an independent tester of the mount and the clients.
+- **Symptom:** While another client ran `setfacl -b`, a member of the owning group truncated a file or opened a FIFO, although it had no permission before or after.
+  The first `setfacl -m` of a file could do the same.
+- **Cause:** A check of the kernel is a getattr and a getxattr. It takes the mode from its copy of the inode, and the ACL from a cache. Every thread's replies
+  replace both, so the mask of one state became the group's permissions in another.
+- **Fix:**
+  - The mount expires the inode before each reply with an ACL. Linux then does not cache that reply, so every check gets its own.
+  - It reads the mode, the owner and the ACL together, with [`get_acls`](SECURITY-47-setfacl-gave-mask-to-group.md).
+  - An ACL decides without the mode. So if there is none, and the kernel may have taken the mode of another state, the mount replies with the three entries of the present mode.
+  - If the kernel has another owner or group than that state, the mount refreshes the kernel's copy and reads again.
+  - An expiry also discards pending replies with attributes. If the kernel would learn of a change only from one of those, a refresh precedes it.
+- **Rejected:**
+  - Answering from the state of the thread's getattr. `fstat` and `fgetxattr` send the same requests, so that is [WRONG-109](WRONG-109-mount-guesses-acl.md), and the mode may be another thread's.
+  - `ESTALE` after a change. The kernel repeats a call only once, and none on a descriptor.
+  - Mounting without `default_permissions`. Nothing would check a FIFO or a socket.
+- **Cost:** One more system call of the mount for each check of another user's inode. An `fgetxattr` after an `fstat` and a change of the mode can return three entries instead of `ENODATA`.
+- **What remains:** The kernel reads the inode's group after the reply, without a lock, as it does on ext4. If the permissions and then the group change while the caller waits for a core,
+  it combines the old permissions with the new group. With a tight cycle of both changes on four cores, 2 to 8 calls of `access` in 0.7 s got a false `EACCES`. The kernel does not
+  report the end of a check, so the mount could only delay every new group by a guessed time. The service checks all other calls again.
+- **Tests:** `mount/acl-removal-lets-group-truncate.py` is the original case. `mount/permission-checks-use-one-state.py` has three sequences of changes on five kinds of mount.
