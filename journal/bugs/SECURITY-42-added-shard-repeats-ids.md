@@ -13,4 +13,4 @@ command has to distribute a random number. Two histories overlap with a probabil
 
 **Cost.** The inode numbers of an added shard start above 2^38.
 
-**Test.** `operator/shard-added-again-after-copy-repeats-ids.py`.
+**Tests.** `operator/shard-added-again-after-copy-repeats-ids.py`, and `operator/added-shard-on-simulated-disks-repeats-ids.py` from a tester of the fix, which had missed the loader of simulated disks.

@@ -8,6 +8,6 @@
 
 **Fix.** `Client::fetch_shard_count` asks for the first unknown shard, which fails only after the client has fetched a new map. Every enumeration that must be complete starts with it.
 
-**Cost.** One round trip for each such command, and for each pass of a changelog reader.
+**Cost.** One round trip for each such command, for a process's first mkdir, and for each pass of a changelog reader.
 
-**Test.** `features/outdated-map-omits-added-shards.py`.
+**Tests.** `features/outdated-map-omits-added-shards.py`, and `features/outdated-map-limits-default-stripes.py` from a tester of the fix, which had missed the default stripe count.

@@ -178,12 +178,13 @@ impl Command {
             Self::Set { subject, inodes, bytes } => {
                 let (quota, directory) = subject.resolve_required(client).await?;
                 let old = client.get_quota(quota).await?.and_then(|status| status.limits);
-                // The quota follows the assignment, so a command that was interrupted repeats that.
-                if let Some(id) = directory
-                    && (old.is_none() || client.get_project(id).await? != directory)
-                {
+                let assign_tree = async |id| {
                     let result = client.assign_project(id, directory).await;
-                    result.map_err(|error| explain_error(error, &ASSIGNMENT_HINTS))?;
+                    result.map_err(|error| explain_error(error, &ASSIGNMENT_HINTS))
+                };
+                // A new quota follows the assignment, so that its limits may be below the tree's usage.
+                if let Some(id) = directory.filter(|_| old.is_none()) {
+                    assign_tree(id).await?;
                 }
                 let old = old.unwrap_or_default();
                 let limits = QuotaLimits {
@@ -193,7 +194,14 @@ impl Command {
                 let hint = format!("the cluster has {MAX_QUOTA_COUNT} quotas already");
                 let result = client.set_quota(quota, limits).await;
                 result.map_err(|error| explain_error(error, &[(Errno::ENOSPC, &hint)]))?;
-                wait_for_shards(client, quota).await
+                wait_for_shards(client, quota).await?;
+                // The old limits may have refused an earlier assignment.
+                if let Some(id) = directory
+                    && !client.is_project_assigned(id).await?
+                {
+                    assign_tree(id).await?;
+                }
+                Ok(())
             }
             Self::Remove { subject } => {
                 let (quota, _) = subject.resolve_required(client).await?;

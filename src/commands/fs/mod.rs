@@ -547,7 +547,8 @@ impl Mutation {
                 }
             }
             Self::SetDefaultStripes { stripe_count, .. } => {
-                stripes::check_count("set-default-stripes", stripe_count, client.shard_count())?;
+                let shard_count = client.fetch_shard_count().await?;
+                stripes::check_count("set-default-stripes", stripe_count, shard_count)?;
                 call_on_inode(client, path, async |client, directory| {
                     client.set_default_stripes(directory, stripe_count).await
                 })

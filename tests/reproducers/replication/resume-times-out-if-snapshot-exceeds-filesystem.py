@@ -1,5 +1,6 @@
 # Bug: HANG-115
 # Expected failure: resume has failed, and the follower has abandoned ([2-9]|\d\d+) snapshots
+# Race: the outdated replica must need a snapshot that its filesystem cannot hold beside its tree, which it does not on busy cores
 # Seconds: 70
 # Cores: 2
 """`cluster resume --accept-data-loss` must restart a shard that has a running majority and one disk with all data.

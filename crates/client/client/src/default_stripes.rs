@@ -33,6 +33,8 @@ struct Cache {
     counts: RecentMap<InodeId, CachedCount, MAX_CACHED_DIRECTORIES>,
     /// When this process last changed a default. Earlier reads are void.
     change_time: Option<Instant>,
+    /// The files from which the client started may lack shards. Servers announce later ones.
+    has_fetched_shard_count: bool,
 }
 
 #[derive(Default)]
@@ -96,7 +98,11 @@ impl Client {
 
     /// Returns the stripe count for a new subdirectory of `parent`. It is 1 if a shard does not answer.
     pub async fn find_default_stripes(&self, parent: InodeId) -> u16 {
-        let (shard_count, defaults) = (self.shard_count(), &self.path_state().default_stripes);
+        let (mut shard_count, defaults) = (self.shard_count(), &self.path_state().default_stripes);
+        if !defaults.lock_cache().has_fetched_shard_count {
+            shard_count = self.start_query_scope().fetch_shard_count().await.unwrap_or(shard_count);
+            defaults.lock_cache().has_fetched_shard_count = true;
+        }
         if shard_count == 1 {
             return 1;
         } else if let Some(stripe_count) = defaults.find_count(parent) {

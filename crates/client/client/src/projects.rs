@@ -1,13 +1,16 @@
 //! Changes the project of a tree that others may be changing. `docs/spec/quotas.md` specifies projects.
 //!
-//! An entry cannot escape the walk by a rename. While its directory is visited, the suffix of that directory's attribute
-//! blocks the rename. Before, its directory has another project than those that were visited.
+//! An entry cannot escape the walk by a rename. Until a directory's whole tree is finished, the suffix of its attribute
+//! blocks the renames of its entries. Before that, it has another project than the finished directories. So the unfinished
+//! part stays connected to the top, also for the walk that follows an interruption.
+
+use std::sync::Arc;
 
 use flushline_protocol::{
     Child, Durability, Errno, FileKind, InodeId, PROJECT_ASSIGNMENT_SUFFIX, PROJECT_XATTR,
     XattrMode, decode_project_xattr,
 };
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::try_join_all;
 
 use crate::{Client, Error, Result};
 
@@ -23,9 +26,30 @@ struct Assignment {
     is_release: bool,
 }
 
+/// A directory whose tree is unfinished. Each unfinished subdirectory has a reference.
+struct Visit {
+    directory: InodeId,
+    is_changed: bool,
+    parent: Option<Arc<Visit>>,
+}
+
+impl Drop for Visit {
+    /// After an error in a deep tree, a recursive drop would overflow the stack.
+    fn drop(&mut self) {
+        while let Some(mut parent) = self.parent.take().and_then(Arc::into_inner) {
+            self.parent = parent.parent.take();
+        }
+    }
+}
+
 impl Client {
     pub async fn get_project(&self, inode: InodeId) -> Result<Option<InodeId>> {
         Ok(self.read_project_xattr(inode).await?.map(|(project, _)| project))
+    }
+
+    /// Whether `directory` is the top of a project, and [`Self::assign_project`] has finished its tree.
+    pub async fn is_project_assigned(&self, directory: InodeId) -> Result<bool> {
+        Ok(self.read_project_xattr(directory).await? == Some((directory, false)))
     }
 
     async fn read_project_xattr(&self, inode: InodeId) -> Result<Option<(InodeId, bool)>> {
@@ -60,19 +84,18 @@ impl Assignment {
     async fn assign_tree(&self) -> Result<u64> {
         let mut total_count = 0;
         loop {
-            let (mut changed_count, mut directories) = self.visit_directory(self.top).await?;
-            while !directories.is_empty() {
-                let batch = directories
-                    .split_off(directories.len().saturating_sub(MAX_CONCURRENT_DIRECTORIES));
-                let visits = batch.into_iter().map(|id| ignore_removal(self.visit_directory(id)));
-                // No visit is abandoned, because each must unblock the renames in its directory.
-                for result in join_all(visits).await {
-                    let (count, subdirectories) = result?;
+            let (mut changed_count, mut pending) = self.visit_directory(self.top, None).await?;
+            while !pending.is_empty() {
+                let batch =
+                    pending.split_off(pending.len().saturating_sub(MAX_CONCURRENT_DIRECTORIES));
+                let visits =
+                    batch.into_iter().map(|(id, parent)| self.visit_directory(id, Some(parent)));
+                for (count, subdirectories) in try_join_all(visits).await? {
                     changed_count += count;
-                    directories.extend(subdirectories);
+                    pending.extend(subdirectories);
                 }
             }
-            // Nothing blocks a rename in a directory that an interrupted walk has finished, or that has no project.
+            // Nothing blocks a rename in a directory without a project, or in one that already had this one.
             if changed_count == 0 {
                 return Ok(total_count);
             }
@@ -84,22 +107,41 @@ impl Assignment {
         old != self.project && (!self.is_release || old == Some(self.top))
     }
 
-    /// Assigns `directory` and its entries other than directories. Returns how many it changed, and those directories.
-    async fn visit_directory(&self, directory: InodeId) -> Result<(u64, Vec<InodeId>)> {
-        let xattr = self.client.read_project_xattr(directory).await?;
-        let old = xattr.map(|(project, _)| project);
-        let is_interrupted = old == self.project && xattr.is_some_and(|(_, has_suffix)| has_suffix);
-        if directory != self.top && old == Some(directory) {
-            return Ok(Default::default());
-        } else if !self.needs_change(old) && !is_interrupted {
-            return self.assign_entries(directory).await;
+    /// Returns how many inodes it changed, and the subdirectories, each with this directory.
+    async fn visit_directory(
+        &self,
+        directory: InodeId,
+        parent: Option<Arc<Visit>>,
+    ) -> Result<(u64, Vec<(InodeId, Arc<Visit>)>)> {
+        let (is_changed, (changed_count, subdirectories)) =
+            ignore_removal(self.assign_directory(directory)).await?;
+        let visit = Arc::new(Visit { directory, is_changed, parent });
+        let subdirectories = subdirectories.into_iter().map(|id| (id, visit.clone())).collect();
+        let mut ancestor = Some(visit);
+        while let Some(mut finished) = ancestor.and_then(Arc::into_inner) {
+            if finished.is_changed {
+                ignore_removal(self.write_project(finished.directory, &[])).await?;
+            }
+            ancestor = finished.parent.take();
         }
-        self.write_project(directory, PROJECT_ASSIGNMENT_SUFFIX).await?;
-        let result = self.assign_entries(directory).await;
-        self.write_project(directory, &[]).await?;
-        result.map(|(changed_count, subdirectories)| (changed_count + 1, subdirectories))
+        Ok((changed_count + u64::from(is_changed), subdirectories))
     }
 
+    /// Returns whether it changed `directory`, and the result of [`Self::assign_entries`].
+    async fn assign_directory(&self, directory: InodeId) -> Result<(bool, (u64, Vec<InodeId>))> {
+        let xattr = self.client.read_project_xattr(directory).await?;
+        let old = xattr.map(|(project, _)| project);
+        if directory != self.top && old == Some(directory) {
+            return Ok(Default::default());
+        }
+        let is_unfinished = old == self.project && xattr.is_some_and(|(_, has_suffix)| has_suffix);
+        if self.needs_change(old) {
+            self.write_project(directory, PROJECT_ASSIGNMENT_SUFFIX).await?;
+        }
+        Ok((self.needs_change(old) || is_unfinished, self.assign_entries(directory).await?))
+    }
+
+    /// Assigns the entries other than directories. Returns how many it changed, and those directories.
     async fn assign_entries(&self, directory: InodeId) -> Result<(u64, Vec<InodeId>)> {
         let assign_file = async |id| -> Result<_> {
             let needs_change = self.needs_change(self.client.get_project(id).await?);

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use flushline_device::BlockDevice;
 use flushline_history::InitialNamespace;
-use flushline_namespace::value::encode_counters;
+use flushline_namespace::value::{encode_counters, encode_initial_skip};
 use flushline_protocol::{ClusterId, ShardId};
 use flushline_store::{BatchDigest, BulkLoader, StoreConfig, StoreError, TableBatch};
 use rayon::Yield;
@@ -36,7 +36,9 @@ pub fn load_shard(
         if section.last.is_none() {
             let counters =
                 encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard));
-            counters.iter().try_for_each(|(key, value)| batch.add_record(key, value))?;
+            let initial_skip = (shard.0 >= dataset.shard_count()).then(encode_initial_skip);
+            let mut records = counters.iter().chain(&initial_skip);
+            records.try_for_each(|(key, value)| batch.add_record(key, value))?;
         }
         Ok::<_, StoreError>((batch.compute_digest()?, batch))
     };
