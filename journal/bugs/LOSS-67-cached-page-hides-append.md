@@ -8,9 +8,10 @@
 was read or cached since the last discard, because the kernel's size stays too high until a getattr.
 
 **`RWF_APPEND`.** In Linux's `fs/fuse/file.c`, `generic_write_checks` takes the offset from the cached size before any request is sent, and `fuse_write_flags` omits that
-flag. So the write looked like a `pwrite`, and overwrote what another mount had appended. For each write at the kernel's size, the mount now reads the flags of the caller's
+flag. So the write looked like a `pwrite`, and overwrote what another mount had appended. For each write, the mount now reads the flags of the caller's
 `pwritev2` from `/proc/TID/syscall`. That also covers `RWF_NOAPPEND`. In a test of two processes, the read took about 4 µs. Comparing the offset with the object's length first
-would be cheaper, but would miss an append that races with the comparison.
+would be cheaper, but would miss an append that races with the comparison. A first version inspected only the writes at the size that it believed the kernel to have, and a
+second tester lost records while an `open` corrected that size (tests/reproducers/data/open-makes-append-flag-overwrite.py).
 
 **Still open.** Nothing else distinguishes the two calls, so the mount can neither fix nor refuse an `RWF_APPEND` whose caller it cannot inspect: one in an outer PID namespace, one
 that it may not trace, a 32-bit program, or `io_uring`. Their long appends can also [tear](WRONG-84-split-append-tears.md). The reply has only a byte count, and no errno restarts the

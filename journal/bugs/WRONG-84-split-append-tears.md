@@ -13,6 +13,9 @@ timeout.
 Two other designs were rejected. Collecting the requests would confirm bytes before the data directory can refuse them. Reserving the whole length with the
 first request would show zeros to a reader. A caller that the mount cannot inspect remains part of [LOSS-67](LOSS-67-cached-page-hides-append.md).
 
+A second tester found that this ignored `RLIMIT_FSIZE`, to which the kernel shortens a call. The mount now reads that limit too
+(tests/reproducers/data/append-ignores-file-size-limit.py).
+
 **Cost.** One read of `/proc` for each write at the end of a file, and a change of the thread for each `writev` that appends.
 
 **Test.** tests/reproducers/data/split-append-is-not-atomic.py

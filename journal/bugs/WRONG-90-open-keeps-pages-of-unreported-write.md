@@ -7,4 +7,7 @@
 **Fix.** The object's times and length must be unchanged too. A ctime that is younger than a tick of the filesystem's clock does not count, because a further
 write could get the same one.
 
+A reader that opens the file within that tick drops its pages once more after it, so that the next `open` can keep the rest. Without that, the second read of a
+new file of 1 GiB was 40% slower.
+
 **Test.** tests/reproducers/data/reopen-keeps-pages-of-unreported-write.py

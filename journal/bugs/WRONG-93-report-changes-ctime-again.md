@@ -10,6 +10,9 @@ but not dirty pages.
 
 Showing the earlier ctime from the mount's memory would last only while the kernel has the inode, and mounts would disagree.
 
+A second tester found that in an outage each such `stat` waited for the timeouts of all earlier ones. Its whole report now has one timeout
+(tests/reproducers/data/stats-of-written-file-add-up-timeouts.py).
+
 **Cost.** A `stat` or an `open` that follows a write waits for a saved mutation. The `close` then needs none.
 
 **Test.** tests/reproducers/public/size-report-changes-ctime-again.py and tests/reproducers/public/mapping-writeback-replaces-set-mtime.py

@@ -32,7 +32,7 @@ use crate::convert::{
     BLOCK_BYTES, GENERATION, to_bytes, to_changes, to_file_kind, to_inode, to_location, to_node,
     to_saved_attributes,
 };
-use crate::data::split_io_error;
+use crate::data::{SizeUse, split_io_error};
 use crate::file_locks::{LockRequest, Release};
 use crate::internal::aliases::{PROBE_FILE, get_internal_attributes};
 use crate::internal::move_locks::HeldLock;
@@ -115,7 +115,8 @@ impl Filesystem {
         reply: ReplyEntry,
         operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
-        let (state, operation) = (self.state.clone(), self.add_object_status(operation));
+        let (state, operation) =
+            (self.state.clone(), self.add_object_status(SizeUse::Unused, operation));
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
             let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
             let attributes = state.to_reply_attributes(attributes, false);
@@ -126,12 +127,13 @@ impl Filesystem {
     /// Gives the result of `operation` the size of the file's object.
     fn add_object_status<E: Send, F: Future<Output = Result<Option<Attributes>, E>> + Send>(
         &self,
+        usage: SizeUse,
         operation: F,
     ) -> impl Future<Output = F::Output> + Send + use<E, F> {
         let (state, request_time) = (self.state.clone(), Instant::now());
         async move {
             let Some(attributes) = operation.await? else { return Ok(None) };
-            Ok(Some(state.add_object_status(attributes, request_time).await))
+            Ok(Some(state.add_object_status(attributes, request_time, usage).await))
         }
     }
 
@@ -251,9 +253,11 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyAttr,
     ) {
         let (state, thread) = (self.state.clone(), request.into());
-        let operation = self.add_object_status(async move {
-            if handle.is_none() {
-                state.report_before_stat(thread, node).await?;
+        let is_internal = self.has_data() && state.get_purpose(thread).is_some();
+        let usage = if is_internal { SizeUse::Unused } else { SizeUse::Getattr };
+        let operation = self.add_object_status(usage, async move {
+            if handle.is_none() && !is_internal {
+                state.report_before_stat(node).await?;
             }
             state.get_attributes(thread, node).await
         });
@@ -309,8 +313,13 @@ impl fuser::Filesystem for Filesystem {
         };
         let send_attributes = self.send_attributes(true);
         let is_internal = self.state.get_purpose(request.into()).is_some();
+        let usage = match changes.size {
+            _ if is_internal => SizeUse::Correction,
+            Some(_) => SizeUse::Exact,
+            None => SizeUse::Unused,
+        };
         if !self.has_data() || is_internal || changes.size.is_none() && changes.mtime.is_none() {
-            let operation = self.add_object_status(setattr);
+            let operation = self.add_object_status(usage, setattr);
             return self.state.spawn_request(
                 request,
                 Target::Name,
@@ -324,17 +333,20 @@ impl fuser::Filesystem for Filesystem {
         // Without ACLs, the kernel takes their mask for the permissions of the group.
         let unchecked_client = (truncation.is_some() && handle.is_none() && !state.has_acls())
             .then(|| self.get_open_client(request, libc::W_OK as u8));
-        let operation = split_io_error(self.add_object_status(Box::pin(async move {
-            if let Some(client) = unchecked_client {
-                ignore_missing(client?.open(to_inode(node), libc::W_OK as u8).await)?;
-            }
-            if let Some((size, permit)) = truncation {
-                return state.truncate_data(node, size, permit, setattr).await;
-            } else if let Some(change) = changes.mtime {
-                state.prepare_mtime_change(node, change).await?;
-            }
-            Ok(setattr.await?)
-        })));
+        let operation = split_io_error(self.add_object_status(
+            usage,
+            Box::pin(async move {
+                if let Some(client) = unchecked_client {
+                    ignore_missing(client?.open(to_inode(node), libc::W_OK as u8).await)?;
+                }
+                if let Some((size, permit)) = truncation {
+                    return state.truncate_data(node, size, permit, setattr).await;
+                } else if let Some(change) = changes.mtime {
+                    state.prepare_mtime_change(node, change).await?;
+                }
+                Ok(setattr.await?)
+            }),
+        ));
         let send_result = self.state.send_unless_failed(send_attributes);
         self.state.spawn_request(request, Target::Name, reply, operation, send_result);
     }

@@ -127,6 +127,16 @@ impl ThreadId {
         fields.skip(11).take(2).map(|ticks| ticks.parse::<u64>().ok()).sum()
     }
 
+    /// Returns the soft `RLIMIT_FSIZE`, or `None` if `/proc` does not show the thread.
+    pub fn read_file_size_limit(self) -> Option<u64> {
+        let text = self.read_proc_file("limits").ok()??;
+        let limits = text.lines().find_map(|line| line.strip_prefix("Max file size"))?;
+        match limits.split_whitespace().next()? {
+            "unlimited" => Some(u64::MAX),
+            limit => limit.parse().ok(),
+        }
+    }
+
     fn read_proc_file(self, file_name: &str) -> io::Result<Option<String>> {
         if !*IS_PROC_USABLE || self == Self::UNKNOWN {
             return Ok(None);

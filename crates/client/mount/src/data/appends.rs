@@ -82,15 +82,12 @@ impl DataFile {
         if let Some(range) = self.take_written_bytes(position, data) {
             return Some(Placement::Written(range));
         }
-        let may_append = position.has_append_flag
-            || self.lock_state().kernel_cache.may_have_size(position.kernel_offset);
-        let mut call = if may_append { SystemCall::Running } else { SystemCall::Other };
-        for attempt in 0..MAX_YIELD_COUNT {
+        let mut call = position.thread.read_system_call();
+        for _ in 0..MAX_YIELD_COUNT {
             if call != SystemCall::Running {
                 break;
-            } else if attempt > 0 {
-                std::thread::yield_now();
             }
+            std::thread::yield_now();
             call = position.thread.read_system_call();
         }
         let (placement, split_call) = match call {
@@ -151,10 +148,19 @@ fn needs_whole_call(call_byte_count: usize, data: &[u8]) -> bool {
 }
 
 /// Returns `Some(None)` if the request with `data` can be appended by itself, and `None` if that is unknown.
-fn read_whole_call(call: WriteCall, thread: ThreadId, data: &[u8]) -> Option<Option<Bytes>> {
-    let buffers = call.read_buffers(thread)?;
-    let byte_count = buffers.iter().try_fold(0, |sum, it| it.len.checked_add(sum))?;
-    if !needs_whole_call(byte_count, data) {
+fn read_whole_call(call: WriteCall, position: WritePosition, data: &[u8]) -> Option<Option<Bytes>> {
+    let thread = position.thread;
+    let mut buffers = call.read_buffers(thread)?;
+    if buffers.iter().try_fold(0, |sum, it| it.len.checked_add(sum))? == data.len() {
+        return Some(None);
+    }
+    // The kernel shortens the call to that limit.
+    let mut remaining_count = thread.read_file_size_limit()?.saturating_sub(position.kernel_offset);
+    for buffer in &mut buffers {
+        buffer.len = buffer.len.min(remaining_count.try_into().unwrap_or(usize::MAX));
+        remaining_count -= buffer.len as u64;
+    }
+    if !needs_whole_call(buffers.iter().map(|buffer| buffer.len).sum(), data) {
         return Some(None);
     }
     thread.read_memory(&buffers).filter(|bytes| bytes.starts_with(data)).map(|it| Some(it.into()))
@@ -191,7 +197,7 @@ impl MountState {
                 return Placement::KernelOffset;
             }
             SystemCall::Write(call) => {
-                let read = move || read_whole_call(call, thread, &data);
+                let read = move || read_whole_call(call, position, &data);
                 match self.run_inspection(INSPECTION_TIMEOUT, read).await.flatten() {
                     Some(None) => return Placement::End,
                     Some(Some(bytes)) if !may_continue_call => return Placement::WholeCall(bytes),

@@ -10,8 +10,7 @@ use fuser::INodeNo;
 
 use super::file::WriteLog;
 use super::object::ObjectStatus;
-use super::{DataError, DataFile};
-use crate::callers::threads::ThreadId;
+use super::{DataError, DataFile, SizeUse};
 use crate::convert::to_node;
 use crate::state::MountState;
 
@@ -77,6 +76,7 @@ impl MountState {
         &self,
         attributes: Attributes,
         request_time: Instant,
+        usage: SizeUse,
     ) -> Attributes {
         let is_file = attributes.kind == FileKind::File;
         let Some(file) = is_file.then(|| self.find_data_file(to_node(attributes.id))).flatten()
@@ -95,7 +95,7 @@ impl MountState {
         if reply.size != attributes.size {
             self.record_size_mismatch(&file, attributes.ctime);
         }
-        reply
+        Attributes { size: self.prepare_reply_size(&file, reply.size, usage).await, ..reply }
     }
 
     /// The request may have changed the namespace, so it must not fail. It then gets the last known length.
@@ -117,12 +117,12 @@ impl MountState {
 
     /// Must precede a getattr whose times the caller sees, because a later report would change the ctime again.
     /// It fails only if the service or the data directory has not answered within the timeout.
-    pub async fn report_before_stat(&self, thread: ThreadId, node: INodeNo) -> Result<(), Error> {
+    pub async fn report_before_stat(&self, node: INodeNo) -> Result<(), Error> {
         let file = self.find_data_file(node).filter(|file| {
             let state = file.lock_state();
             state.writes.has_unreported_writes() && !state.may_exceed_quota
         });
-        let Some(file) = file.filter(|_| self.get_purpose(thread).is_none()) else { return Ok(()) };
+        let Some(file) = file else { return Ok(()) };
         let report = self.run_with_timeout(self.get_operation_timeout(), self.report_writes(&file));
         match Box::pin(report).await {
             // A failed read gives `EAGAIN`.

@@ -138,8 +138,7 @@ impl MountState {
     /// Returns `None` without a data directory. A `node` that the kernel does not have gets a state of its own.
     pub(super) fn get_data_file(&self, node: INodeNo) -> Option<Arc<DataFile>> {
         let directory = self.get_data_directory()?;
-        let create_file = |kernel_size| {
-            let kernel_cache = KernelCache::new(kernel_size);
+        let create_file = |kernel_cache| {
             Arc::new(DataFile {
                 inode: to_inode(node),
                 directory: Arc::clone(directory),
@@ -151,10 +150,11 @@ impl MountState {
             })
         };
         let file = self.update_node(node, |node| {
-            let size = (!node.attribute_copy.needs_refresh).then_some(node.last_attributes.size);
-            Arc::clone(node.data.get_or_insert_with(|| create_file(size)))
+            let cache =
+                KernelCache::new(node.last_attributes.size, !node.attribute_copy.needs_refresh);
+            Arc::clone(node.data.get_or_insert_with(|| create_file(cache)))
         });
-        Some(file.unwrap_or_else(|_| create_file(None)))
+        Some(file.unwrap_or_else(|_| create_file(KernelCache::default())))
     }
 
     pub(super) fn find_data_file(&self, node: INodeNo) -> Option<Arc<DataFile>> {
@@ -225,13 +225,17 @@ impl DataFile {
 
     /// Returns `None` if the file has no object. It needs no further descriptor.
     pub(super) fn measure_object(&self) -> io::Result<Option<ObjectStatus>> {
+        let raise_count = self.lock_state().kernel_cache.raise_count;
         let status = match self.get_open_object().map(|object| object.measure()) {
             Some(Err(error)) if error.kind() == ErrorKind::StaleNetworkFileHandle => None,
             Some(result) => Some(result?),
             None => self.directory.measure_object(self.inode)?,
         };
         let mut state = self.lock_state();
-        state.length = status.map_or(state.length, |status| status.length);
+        if let Some(ObjectStatus { length, .. }) = status {
+            state.length = length;
+            state.kernel_cache.record_length(length, raise_count);
+        }
         Ok(status)
     }
 

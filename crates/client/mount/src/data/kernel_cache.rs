@@ -32,6 +32,27 @@ pub(super) struct DataVersion {
 pub(crate) struct PendingOpen {
     user: DataUser,
     version: Option<DataVersion>,
+    /// Whether each later write must change `version`.
+    is_settled: bool,
+}
+
+impl PendingOpen {
+    fn new(file: &Arc<DataFile>) -> Self {
+        Self { user: file.add_user(), version: None, is_settled: false }
+    }
+}
+
+/// What the size in a reply is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SizeUse {
+    /// Nobody sees it, so the kernel can keep its old size.
+    Unused,
+    /// The caller of a getattr sees it, or reads up to it.
+    Getattr,
+    /// An internal setattr is to set the kernel's size.
+    Correction,
+    /// The kernel must get it, and a discard of pages could wait for the request itself.
+    Exact,
 }
 
 #[derive(Default)]
@@ -40,8 +61,11 @@ pub(super) struct KernelCache {
     pub version: Option<DataVersion>,
     /// The kernel's size, or `None` if the kernel may have discarded the reply that changed it.
     size: Option<u64>,
-    /// Whether the kernel may not have `size` yet.
-    is_being_corrected: bool,
+    /// The kernel's size can rise to this while it keeps its pages. Beyond it, a cached page may have zeros instead of
+    /// another mount's bytes, and the kernel raises its size before it drops that page.
+    safe_size: u64,
+    /// Tells whether `safe_size` was confirmed during a measurement.
+    pub raise_count: u64,
     /// Whether an internal setattr is to set the kernel's size.
     is_size_forced: bool,
     /// No cached page starts at or beyond this offset.
@@ -51,8 +75,9 @@ pub(super) struct KernelCache {
 }
 
 impl KernelCache {
-    pub fn new(size: Option<u64>) -> Self {
-        Self { size, ..Self::default() }
+    /// The kernel was last told `size`. With `is_certain`, it has applied that.
+    pub fn new(size: u64, is_certain: bool) -> Self {
+        Self { size: is_certain.then_some(size), safe_size: size, ..Self::default() }
     }
 
     /// Must precede the reply to a request after which the kernel caches bytes up to `end_offset`.
@@ -66,13 +91,22 @@ impl KernelCache {
         to_page_start(offset) < self.pages_end
     }
 
-    pub fn may_have_size(&self, size: u64) -> bool {
-        self.is_being_corrected || self.size.is_none_or(|known| known == size)
-    }
-
     /// Must precede the successful reply to a write or an allocation that the kernel takes to end at `end_offset`.
     pub fn record_extension(&mut self, end_offset: u64) {
         self.size = self.size.map(|size| size.max(end_offset));
+        self.raise_safe_size(end_offset);
+    }
+
+    fn raise_safe_size(&mut self, size: u64) {
+        self.safe_size = self.safe_size.max(size);
+        self.raise_count += 1;
+    }
+
+    /// Follows a truncation to `length`, which was measured after `raise_count` was read.
+    pub fn record_length(&mut self, length: u64, raise_count: u64) {
+        if raise_count == self.raise_count {
+            self.safe_size = self.safe_size.min(length);
+        }
     }
 
     /// A read that ends at `end_offset` before its length may lower the kernel's size.
@@ -85,11 +119,30 @@ fn to_page_start(offset: u64) -> u64 {
     offset - offset % rustix::param::page_size() as u64
 }
 
-/// Whether each later write must change the ctime of `status`.
-fn has_settled_ctime(status: &ObjectStatus) -> bool {
+/// Whether each write after `time` must change the ctime of `status`.
+fn has_settled_ctime(status: &ObjectStatus, time: SystemTime) -> bool {
     let has_fraction = status.ctime.0 % 1_000_000_000 != 0;
     let granularity = if has_fraction { MAX_CLOCK_TICK } else { MAX_TIME_GRANULARITY };
-    status.ctime < to_file_time(SystemTime::now() - granularity)
+    status.ctime < to_file_time(time - granularity)
+}
+
+impl DataFile {
+    /// Returns the offset from which a cached page may lack the bytes of an extension to `size`. Otherwise that size
+    /// is safe from now on, because each later read gets those bytes.
+    fn find_outdated_end(&self, size: u64) -> Option<u64> {
+        let state = &mut *self.lock_state();
+        let cache = &mut state.kernel_cache;
+        // The next open of a closed file drops its pages.
+        if size > cache.safe_size
+            && state.user_count > 0
+            && cache.may_have_pages_from(cache.safe_size)
+        {
+            return Some(cache.safe_size);
+        } else if size >= cache.safe_size {
+            cache.raise_safe_size(size);
+        }
+        None
+    }
 }
 
 impl MountState {
@@ -100,46 +153,50 @@ impl MountState {
         flags: OpenFlags,
     ) -> Result<Option<PendingOpen>, DataError> {
         let Some(file) = self.get_data_file(node) else { return Ok(None) };
-        let (user, mut version) = (file.add_user(), None);
-        let Some(status) = self.validate_size(&file).await? else {
-            return Ok(Some(PendingOpen { user, version }));
-        };
+        let (mut open, measure_time) = (PendingOpen::new(&file), SystemTime::now());
+        let Some(status) = self.validate_size(&file).await? else { return Ok(Some(open)) };
         let saved_size = self.update_node(node, |node| node.last_attributes.size)?;
         if flags.0 & libc::O_ACCMODE != libc::O_RDONLY && status.length > saved_size {
             let mut state = file.lock_state();
             state.may_exceed_quota |= !state.writes.has_unreported_writes();
         }
-        if status.length >= MIN_KEPT_FILE_BYTES && has_settled_ctime(&status) {
+        open.is_settled = has_settled_ctime(&status, measure_time);
+        let is_read_only = flags.0 & libc::O_ACCMODE == libc::O_RDONLY;
+        if status.length >= MIN_KEPT_FILE_BYTES && (open.is_settled || is_read_only) {
             let saved = self.fetch_attributes(node).await.ok();
-            version = saved.map(|saved| DataVersion { saved_ctime: saved.ctime, status });
+            open.version = saved.map(|saved| DataVersion { saved_ctime: saved.ctime, status });
         }
-        Ok(Some(PendingOpen { user, version }))
+        Ok(Some(open))
     }
 
     /// Like [`Self::open_data`], for a file that this mount has just created with its layout.
     pub fn open_new_data(&self, node: INodeNo) -> Option<PendingOpen> {
         let file = self.get_data_file(node)?;
         file.lock_state().is_new = true;
-        Some(PendingOpen { user: file.add_user(), version: None })
+        Some(PendingOpen::new(&file))
     }
 
     /// Like [`Self::open_data`], for a create that has found the file. The kernel takes the size from its reply.
     pub async fn open_found_data(&self, node: INodeNo) -> Option<PendingOpen> {
         let file = self.get_data_file(node)?;
-        let user = file.add_user();
+        let open = PendingOpen::new(&file);
         // The kernel's reference is counted already. The first read or write gets the same error.
         _ = self.run_blocking(move || file.revalidate_object()).await;
-        Some(PendingOpen { user, version: None })
+        Some(open)
     }
 
     /// Keeps the object open until the release of `handle`, and returns how the kernel must treat that descriptor.
     pub fn attach_data(
         &self,
-        PendingOpen { mut user, version }: PendingOpen,
+        PendingOpen { mut user, version, is_settled }: PendingOpen,
         handle: FileHandle,
         flags: OpenFlags,
     ) -> FopenFlags {
-        user.opened_version = version;
+        user.opened_version = version.filter(|_| is_settled);
+        if let Some(version) = version.filter(|_| !is_settled) {
+            let task = self.clone().settle_version(Arc::clone(&user.file), handle, version);
+            self.get_runtime().spawn(task);
+        }
         // Only the object knows the offset of an append, so the kernel must not cache it.
         user.is_direct = flags.0 & libc::O_APPEND != 0;
         user.is_read_only = flags.0 & libc::O_ACCMODE == libc::O_RDONLY;
@@ -155,6 +212,19 @@ impl MountState {
         open_flags.set(FopenFlags::FOPEN_KEEP_CACHE, is_unchanged);
         self.lock_tables().data_users.insert(handle, user);
         open_flags
+    }
+
+    /// Lets a later open keep the pages that `handle` reads once the ctime of `version` is old enough.
+    async fn settle_version(self, file: Arc<DataFile>, handle: FileHandle, version: DataVersion) {
+        tokio::time::sleep(MAX_CLOCK_TICK).await;
+        if self.has_handle(handle)
+            && has_settled_ctime(&version.status, SystemTime::now())
+            && self.measure_object(&file).await.ok().flatten() == Some(version.status)
+            && self.evict_pages(file.get_node(), 0).await.is_ok()
+            && let Some(user) = self.lock_tables().data_users.get_mut(&handle)
+        {
+            user.opened_version = Some(version);
+        }
     }
 
     /// Makes later reads and appends of `node` see what other mounts have flushed.
@@ -200,22 +270,19 @@ impl MountState {
         impl Drop for Correction<'_> {
             fn drop(&mut self) {
                 let cache = &mut self.file.lock_state().kernel_cache;
-                (cache.is_being_corrected, cache.is_size_forced) = (false, false);
+                cache.is_size_forced = false;
                 cache.size.take_if(|_| !self.is_complete);
             }
         }
 
         let (node, write_count) = (file.get_node(), file.lock_state().writes.write_count);
-        {
-            let cache = &mut file.lock_state().kernel_cache;
-            // Each reply with another size resets it.
-            if cache.size.replace(length) == Some(length) {
-                return;
-            }
-            cache.is_being_corrected = true;
+        // Each reply with another size resets it.
+        if file.lock_state().kernel_cache.size.replace(length) == Some(length) {
+            return;
         }
         let mut correction = Correction { file, is_complete: false };
         if self.update_node(node, |node| node.writer_count == 0).unwrap_or(true) {
+            self.discard_last_page(file, length).await;
             self.refresh_kernel_size(node).await;
             if file.lock_state().writes.write_count == write_count {
                 correction.is_complete = true;
@@ -242,7 +309,38 @@ impl MountState {
         if let Some(file) = self.find_data_file(node) {
             let cache = &mut file.lock_state().kernel_cache;
             cache.size = Some(size).filter(|&size| is_forced || cache.size == Some(size));
+            if size > cache.safe_size {
+                cache.raise_safe_size(size);
+            }
         }
+    }
+
+    /// Returns the size for a reply about `file`, which has been found to have `size`.
+    pub(super) async fn prepare_reply_size(
+        &self,
+        file: &DataFile,
+        size: u64,
+        usage: SizeUse,
+    ) -> u64 {
+        match usage {
+            SizeUse::Unused => return file.find_outdated_end(size).unwrap_or(size),
+            SizeUse::Getattr if self.discard_last_page(file, size).await => {
+                // The discard also makes the kernel ignore this reply.
+                Box::pin(self.refresh_kernel_size(file.get_node())).await;
+            }
+            SizeUse::Correction => _ = self.discard_last_page(file, size).await,
+            SizeUse::Getattr | SizeUse::Exact => {}
+        }
+        size
+    }
+
+    /// Makes it safe for the kernel to raise its size to `size`. Returns whether that has needed a discard.
+    async fn discard_last_page(&self, file: &DataFile, size: u64) -> bool {
+        let Some(end_offset) = file.find_outdated_end(size) else { return false };
+        // It fails only at the end of the mount.
+        _ = self.discard_written_pages(file, end_offset).await;
+        file.lock_state().kernel_cache.raise_safe_size(size);
+        true
     }
 
     /// Follows a read at the end of `node`, which a local writer would keep from ever seeing the present `size`.
@@ -259,7 +357,7 @@ impl MountState {
         }
     }
 
-    /// Discards the pages that a write at `offset` past the page cache has outdated. The writer holds the inode's lock.
+    /// Discards the pages that a write at `offset` past the page cache has outdated.
     pub(super) async fn discard_written_pages(
         &self,
         file: &DataFile,

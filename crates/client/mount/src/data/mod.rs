@@ -26,7 +26,7 @@ use flushline_client::Error;
 pub use self::collector::{Collector, GAP_WARNING};
 pub use self::directory::{DataDirectory, DataDirectoryError};
 pub(crate) use self::file::{DataFile, DataUser};
-pub(crate) use self::kernel_cache::PendingOpen;
+pub(crate) use self::kernel_cache::{PendingOpen, SizeUse};
 pub(crate) use self::requests::split_io_error;
 
 /// A failure of the service or of the data directory.

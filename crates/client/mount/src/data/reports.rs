@@ -7,7 +7,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use flushline_client::{Attributes, Errno, Error, FileTime, Operation, SizeReport, to_file_time};
+use flushline_client::{
+    Attributes, Errno, Error, Failure, FileTime, Operation, SizeReport, to_file_time,
+};
 use fuser::INodeNo;
 
 use super::object::ObjectStatus;
@@ -125,7 +127,10 @@ impl MountState {
         let write_count = file.lock_state().writes.write_count;
         let is_reported = || file.lock_state().writes.reported_count >= write_count;
         if !is_reported() {
-            let count = &mut *file.truncation_count.lock().await;
+            // In an outage, each earlier caller keeps the lock for a timeout of its own.
+            let lock =
+                self.run_with_timeout(self.get_operation_timeout(), file.truncation_count.lock());
+            let count = &mut *lock.await.ok_or(Error::from(Failure::TimedOut))?;
             if !is_reported() {
                 self.reconcile_size(file, count, None, ExcessCause::Unknown).await?;
             }

@@ -18,7 +18,7 @@ use tokio::task::JoinHandle;
 
 use crate::callers::threads::ThreadId;
 use crate::convert::{to_inode, to_node, to_saved_attributes};
-use crate::data::{DataError, PendingOpen};
+use crate::data::{DataError, PendingOpen, SizeUse};
 use crate::kernel::Location;
 use crate::operations::directory::DirectoryStream;
 use crate::state::{Handle, MountState, ignore_missing};
@@ -143,7 +143,7 @@ impl MountState {
             }
             let node = to_node(self.add_entry(location, attributes).id);
             let data = self.open_found_data(node).await;
-            let attributes = self.add_object_status(attributes, request_time).await;
+            let attributes = self.add_object_status(attributes, request_time, SizeUse::Exact).await;
             let handle = self.finish_open(thread, Some(file.value));
             return Ok(Some(CreatedFile { attributes, handle, data }));
         }
