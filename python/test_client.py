@@ -109,9 +109,9 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(client.lookup(self.root, "file").size, 9)
         with client.open(path) as inode:
             self.assertEqual(inode, file.id)
-        self.assertRaises(FileExistsError, client.rename_entry, self.directory.id, "file", "file")
-        self.assertEqual(client.rename_entry(self.directory.id, "file", "moved"), file.id)
-        client.unlink_entry(self.directory.id, "moved")
+        directory = self.directory.id
+        self.assertRaises(FileNotFoundError, client.unlink_entry, directory, "file", file.id + 1)
+        client.unlink_entry(directory, "file", file.id)
         self.assertEqual(list(client.scandir(self.directory.id)), [])
 
     def test_interrupted_reader_acknowledges_exactly_its_changes(self) -> None:

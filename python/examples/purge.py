@@ -5,26 +5,11 @@ import argparse
 import contextlib
 import stat
 import time
-import uuid
 
 import flushline
 
 #: The id of a parent, a name in it, and the id of the directory that the name referred to.
 Link = tuple[int, str, int]
-
-
-def remove_file(client: flushline.Client, directory: int, name: str, expected_id: int) -> bool:
-    """Removes `name` only if it refers to `expected_id`, although another client may replace it."""
-    temporary_name = f".purge-{uuid.uuid4().hex}"
-    if client.rename_entry(directory, name, temporary_name) == expected_id:
-        client.unlink_entry(directory, temporary_name)
-        return True
-    try:
-        client.rename_entry(directory, temporary_name, name)
-    except FileExistsError as error:
-        error.add_note(f"an earlier {name!r} is now {temporary_name!r} in directory {directory}")
-        raise
-    return False
 
 
 def purge_directory(
@@ -33,16 +18,18 @@ def purge_directory(
     """Works by id, because `path` may lead elsewhere by now. `links` led to `directory`."""
     for entry in client.scandir(directory):
         child_path = f"{path.rstrip('/')}/{entry.name}"
-        # Another client may remove the entry at any time.
+        # Another client may remove or replace the entry at any time.
         with contextlib.suppress(FileNotFoundError):
             if stat.S_ISDIR(entry.kind):
                 child_links = [*links, (directory, entry.name, entry.id)]
                 purge_directory(client, child_path, entry.id, child_links, min_mtime_ns)
-            elif all(client.lookup(parent, name).id == child for parent, name, child in links):
-                file = client.lookup(directory, entry.name)
-                is_old = stat.S_ISREG(file.mode) and file.mtime_ns < min_mtime_ns
-                if is_old and remove_file(client, directory, entry.name, file.id):
-                    print(child_path)
+            elif (
+                stat.S_ISREG(entry.kind)
+                and client.stat(entry.id).mtime_ns < min_mtime_ns
+                and all(client.lookup(parent, name).id == child for parent, name, child in links)
+            ):
+                client.unlink_entry(directory, entry.name, entry.id)
+                print(child_path)
 
 
 def main() -> None:

@@ -118,7 +118,8 @@ class _Handle:
         try:
             return call_function(name, self, *arguments, subject=subject)
         except OSError as error:
-            if error.errno == errno.EBADF:
+            # Only the close of a file can get that errno from the service.
+            if error.errno == errno.EBADF and name != "release":
                 raise ValueError(f"{name} on a closed object") from None
             raise
 
@@ -271,14 +272,9 @@ class Client:
     def rmdir(self, path: Path) -> None:
         self._call_on_path("rmdir", path)
 
-    def rename_entry(self, directory: int, name: str, new_name: str) -> int:
-        """Renames within `directory`, and returns the id of the moved inode. `new_name` must not exist."""
-        names, moved = (_encode_text(name), _encode_text(new_name)), c_uint64()
-        self._handle.call("rename_entry", directory, *names, moved, subject=name)
-        return moved.value
-
-    def unlink_entry(self, directory: int, name: str) -> None:
-        self._handle.call("unlink_entry", directory, _encode_text(name), subject=name)
+    def unlink_entry(self, directory: int, name: str, expected_id: int) -> None:
+        """Raises `FileNotFoundError` unless `name` refers to `expected_id`."""
+        self._handle.call("unlink_entry", directory, _encode_text(name), expected_id, subject=name)
 
     def readlink(self, symlink: Inode) -> str:
         return os.fsdecode(self._read_bytes("readlink", symlink))

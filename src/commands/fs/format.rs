@@ -133,6 +133,7 @@ fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
         | Operation::Link { parent, name, .. }
         | Operation::Unlink { parent, name }
         | Operation::Rmdir { parent, name }
+        | Operation::UnlinkExpected { parent, name, .. }
         | Operation::RmdirExpected { parent, name, .. }
         | Operation::ReplaceExpected { parent, name, .. }
         | Operation::Rename { parent, name, .. } => {

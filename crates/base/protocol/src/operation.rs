@@ -298,6 +298,12 @@ pub enum Operation {
     GetAcls {
         inode: InodeId,
     },
+    /// Like [`Self::Unlink`], but fails with `ENOENT` unless `name` refers to `expected`.
+    UnlinkExpected {
+        parent: InodeId,
+        name: Name,
+        expected: InodeId,
+    },
 }
 
 impl OperationKind {
@@ -314,7 +320,7 @@ impl OperationKind {
             | GetDeleted | GetAcls => false,
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
             | Removexattr | Open | Close | GrantIds | Import | RmdirExpected | ReplaceExpected
-            | Ftruncate | RemoveCapability => true,
+            | Ftruncate | RemoveCapability | UnlinkExpected => true,
             CreateWithXattrs | MkdirWithUmask | ReportSize => true,
         }
     }
@@ -336,6 +342,7 @@ impl OperationKind {
                 | Removexattr
                 | Import
                 | RmdirExpected
+                | UnlinkExpected
                 | ReplaceExpected
                 | Ftruncate
                 | RemoveCapability
@@ -386,12 +393,13 @@ impl OperationKind {
         self.is_direct()
     }
 
-    /// Whether only a mount sends it. A workload does only with `mount_call_percent`.
+    /// Whether only a mount or a purge sends it. A workload does only with `mount_call_percent`.
     pub fn is_mount_only(self) -> bool {
         matches!(
             self,
             Self::GetDeleted
                 | Self::RmdirExpected
+                | Self::UnlinkExpected
                 | Self::ReplaceExpected
                 | Self::Ftruncate
                 | Self::RemoveCapability
@@ -453,6 +461,7 @@ impl Operation {
             | Self::Link { parent, name, .. }
             | Self::Unlink { parent, name }
             | Self::Rmdir { parent, name }
+            | Self::UnlinkExpected { parent, name, .. }
             | Self::RmdirExpected { parent, name, .. }
             | Self::ReplaceExpected { parent, name, .. }
             | Self::Rename { parent, name, .. } => parent.find_stripe(name).shard(),

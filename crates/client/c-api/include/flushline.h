@@ -90,10 +90,8 @@ int flushline_link(const flushline_client *client, const char *existing_path, co
 int flushline_rename(const flushline_client *client, const char *path, const char *new_path, bool no_replace);
 int flushline_unlink(const flushline_client *client, const char *path);
 int flushline_rmdir(const flushline_client *client, const char *path);
-/* Renames within `directory`, and stores the id of the moved inode. Fails with EEXIST. */
-int flushline_rename_entry(const flushline_client *client, uint64_t directory, const char *name, const char *new_name,
-                           uint64_t *moved);
-int flushline_unlink_entry(const flushline_client *client, uint64_t directory, const char *name);
+/* Fails with ENOENT unless `name` refers to the inode `expected`. */
+int flushline_unlink_entry(const flushline_client *client, uint64_t directory, const char *name, uint64_t expected);
 
 /* Inodes */
 

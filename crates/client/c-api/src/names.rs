@@ -119,26 +119,16 @@ extern "C" fn flushline_rmdir(client: ClientArgument, path: Text) -> c_int {
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn flushline_rename_entry(
+extern "C" fn flushline_unlink_entry(
     client: ClientArgument,
     directory: u64,
     name: Text,
-    new_name: Text,
-    moved: Output<u64>,
+    expected: u64,
 ) -> c_int {
     run_call(async {
-        let (client, directory) = (lock_client(client)?, InodeId(directory));
-        let (name, new_name, moved) =
-            (name.to_name()?, new_name.to_name()?, require_pointer(moved)?);
-        moved.write(client.rename(directory, name, directory, new_name, true).await?.value.0);
+        let client = lock_client(client)?;
+        client.unlink_expected(InodeId(directory), name.to_name()?, InodeId(expected)).await?;
         Ok(0)
-    })
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn flushline_unlink_entry(client: ClientArgument, directory: u64, name: Text) -> c_int {
-    run_call(async {
-        Ok(lock_client(client)?.unlink(InodeId(directory), name.to_name()?).await.map(|_| 0)?)
     })
 }
 

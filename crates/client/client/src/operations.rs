@@ -283,6 +283,17 @@ impl Client {
         Ok(execute_typed!(self, Operation::Unlink { parent, name }, Success::Removed(id) => id))
     }
 
+    /// Like [`unlink`](Self::unlink), but fails with `ENOENT` unless `name` refers to `expected`.
+    pub async fn unlink_expected(
+        &self,
+        parent: InodeId,
+        name: Name,
+        expected: InodeId,
+    ) -> Result<Mutation<()>> {
+        let operation = Operation::UnlinkExpected { parent, name, expected };
+        Ok(execute_typed!(self, operation, Success::Removed(_) => ()))
+    }
+
     /// Returns the removed directory.
     pub async fn rmdir(&self, parent: InodeId, name: Name) -> Result<Mutation<InodeId>> {
         Ok(execute_typed!(self, Operation::Rmdir { parent, name }, Success::Removed(id) => id))

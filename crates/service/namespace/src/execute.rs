@@ -245,6 +245,10 @@ impl<V: View> Context<'_, V> {
             Operation::RemoveCapability { inode, changes, is_open, is_chown } => {
                 self.execute_remove_capability(*inode, changes, *is_open, *is_chown)
             }
+            Operation::UnlinkExpected { parent, name, expected } => {
+                self.check_child(*parent, name, *expected)?;
+                self.execute_remove(*parent, name, false)
+            }
             Operation::RmdirExpected { parent, name, expected } => {
                 self.check_child(*parent, name, *expected)?;
                 self.execute_remove(*parent, name, true)

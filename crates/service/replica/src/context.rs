@@ -47,7 +47,10 @@ pub struct ReplicaContext {
 fn is_removal(operation: &Operation) -> bool {
     matches!(
         operation,
-        Operation::Unlink { .. } | Operation::Rmdir { .. } | Operation::RmdirExpected { .. }
+        Operation::Unlink { .. }
+            | Operation::Rmdir { .. }
+            | Operation::UnlinkExpected { .. }
+            | Operation::RmdirExpected { .. }
     )
 }
 

@@ -25,6 +25,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         Lookup { parent, name }
         | Traverse { parent, name, .. }
         | Unlink { parent, name }
+        | UnlinkExpected { parent, name, .. }
         | RmdirExpected { parent, name, .. }
         | Rmdir { parent, name } => describe_entry(*parent, name),
         Create { parent, name, id, .. }

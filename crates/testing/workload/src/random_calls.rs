@@ -226,6 +226,10 @@ impl Generator {
             },
             Kind::GetAcls => GetAcls { inode },
             Kind::GetDeleted => GetDeleted { inode },
+            Kind::UnlinkExpected => {
+                let (parent, name, expected) = self.sample_expectation((parent, name, inode));
+                UnlinkExpected { parent, name, expected }
+            }
             Kind::RmdirExpected => {
                 let (parent, name, expected) = self.sample_expectation((parent, name, inode));
                 RmdirExpected { parent, name, expected }

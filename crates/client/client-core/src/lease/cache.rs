@@ -452,6 +452,7 @@ impl LeaseCache {
             }
             Operation::Unlink { parent, name }
             | Operation::Rmdir { parent, name }
+            | Operation::UnlinkExpected { parent, name, .. }
             | Operation::RmdirExpected { parent, name, .. } => {
                 self.predict_removal(*parent, name, &mut objects);
             }

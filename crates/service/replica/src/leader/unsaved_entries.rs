@@ -47,6 +47,7 @@ impl ObjectHash {
             | Operation::Link { parent, ref name, .. }
             | Operation::Unlink { parent, ref name }
             | Operation::Rmdir { parent, ref name }
+            | Operation::UnlinkExpected { parent, ref name, .. }
             | Operation::RmdirExpected { parent, ref name, .. }
             | Operation::ReplaceExpected { parent, ref name, .. }
             | Operation::Rename { parent, ref name, .. } => {

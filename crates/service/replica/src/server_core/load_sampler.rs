@@ -90,6 +90,7 @@ fn get_directory(operation: &Operation) -> Option<InodeId> {
         | Operation::Link { parent: directory, .. }
         | Operation::Unlink { parent: directory, .. }
         | Operation::Rmdir { parent: directory, .. }
+        | Operation::UnlinkExpected { parent: directory, .. }
         | Operation::RmdirExpected { parent: directory, .. }
         | Operation::Rename { parent: directory, .. }
         | Operation::ReplaceExpected { parent: directory, .. }

@@ -188,6 +188,10 @@ impl<'a> Evaluation<'a> {
             RemoveCapability { inode, changes, is_open, is_chown } => {
                 self.remove_capability(*inode, changes, *is_open, *is_chown)
             }
+            UnlinkExpected { parent, name, expected } => {
+                self.check_child(*parent, name, *expected)?;
+                self.unlink(*parent, name)
+            }
             RmdirExpected { parent, name, expected } => {
                 self.check_child(*parent, name, *expected)?;
                 self.rmdir(*parent, name)

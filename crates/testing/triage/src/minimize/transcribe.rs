@@ -240,6 +240,9 @@ impl Transcriber {
             Ftruncate { inode, .. } | ReportSize { inode, .. } | RemoveCapability { inode, .. } => {
                 self.translate_operation(Setattr { inode, changes: Default::default() })
             }
+            UnlinkExpected { parent, name, .. } => {
+                self.translate_operation(Unlink { parent, name })
+            }
             RmdirExpected { parent, name, .. } => self.translate_operation(Rmdir { parent, name }),
             ReplaceExpected { parent, name, new_parent, new_name, .. } => {
                 self.translate_operation(Rename {

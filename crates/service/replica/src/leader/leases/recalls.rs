@@ -30,8 +30,11 @@ fn add_inode_objects(objects: &mut ObjectList, attributes: &Attributes, loses_la
 }
 
 fn may_remove_link(operation: &Operation) -> bool {
-    use OperationKind::{Rename, ReplaceExpected, Rmdir, RmdirExpected, Unlink};
-    matches!(operation.kind(), Unlink | Rmdir | RmdirExpected | Rename | ReplaceExpected)
+    use OperationKind::{Rename, ReplaceExpected, Rmdir, RmdirExpected, Unlink, UnlinkExpected};
+    matches!(
+        operation.kind(),
+        Unlink | UnlinkExpected | Rmdir | RmdirExpected | Rename | ReplaceExpected
+    )
 }
 
 impl LeaseManager<'_> {
