@@ -44,6 +44,10 @@ def create_files(cluster, directory, count):
     return [int(reply["id"]) for reply in cluster.run_batch(requests, "--concurrency 512 --no-leases")]
 
 
+def read_client_id(mountpoint):
+    return re.findall(r"(?:as client |new session client=c?)(\d+)", open(f"{mountpoint}.log").read())[-1]
+
+
 def main():
     cluster = Cluster()
     cluster.run_command("cluster up --shards 2 --replicas 1 --capacity-gib 1 --allow-faults", is_quiet=True)
@@ -71,9 +75,11 @@ def main():
 
     stale_count = 0
     for file_id, descriptor in zip(file_ids, descriptors):
-        client_id = re.findall(r"(?:as client |new session client=c?)(\d+)", open(f"{mountpoint}.log").read())[-1]
+        client_id = read_client_id(mountpoint)
         cluster.run_command(f"cluster evict --client {client_id} --timeout 1", False, is_quiet=True)
-        require(try_call(os.listxattr, f"/proc/self/fd/{descriptor}") == "ESHUTDOWN", "the mount was not evicted")
+        # Either this call or one of the mount's own finds the eviction.
+        try_call(os.listxattr, f"/proc/self/fd/{descriptor}")
+        require(read_client_id(mountpoint) != client_id, "the mount was not evicted")
         time.sleep(4)
         cluster.inject_fault("drop lease-recall --count 1000000", 0, 0)
         for cold_id in random.sample(cold_ids, 300):

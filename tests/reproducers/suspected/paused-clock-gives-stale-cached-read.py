@@ -60,31 +60,33 @@ def main():
         file.truncate(8)
         offset = mmap.mmap(file.fileno(), 8)
     cluster = Cluster()
-    cluster.run_command("cluster up --shards 1 --replicas 1 --capacity-gib 1", is_quiet=True)
-    cluster.run_command("fs create /file0 /file1 /file2 /file3")
+    cluster.run_command("cluster up --shards 1 --replicas 1 --capacity-gib 1 --allow-faults", is_quiet=True)
+    # A paused machine receives no recall, but a stopped process would find it in its socket.
+    cluster.inject_fault("drop lease-recall --count 1000000", 0, 0)
+    cluster.run_command("fs create /file")
     time.sleep(2.5)
     session = cluster.start_session(
         environment={"LD_PRELOAD": os.path.abspath("shim.so"), "CLOCK_OFFSET_FILE": "offset"}
     )
     time.sleep(0.5)
     require(session.process.poll() is None, "the shim could not be installed")
-    is_stale = any(is_stale_after_pause(cluster, session, offset, index) for index in range(4))
+    is_stale = is_stale_after_pause(cluster, session, offset)
     print_event(f"the paused client gives a stale answer: {is_stale}")
     return is_stale
 
 
-def is_stale_after_pause(cluster, session, offset, index):
-    path = f"/file{index}"
-    # The previous attempt has recalled the root's contents, which then get no lease for a while.
-    time.sleep(3 * index)
+def is_stale_after_pause(cluster, session, offset):
+    path = "/file"
     for _ in range(3):
         session.require_success("stat", path=path)
+        # A grant can follow its reply.
+        time.sleep(0.1)
     session.process.send_signal(signal.SIGSTOP)
     end_time = time.monotonic() + PAUSE_S + 0.05
     cluster.run_command(f"fs rm {path}")
     session.send_request("stat", path=path)
     time.sleep(end_time - time.monotonic())
-    offset[:] = struct.pack("q", 0 if IS_CONTROL else PAUSE_S * (index + 1))
+    offset[:] = struct.pack("q", 0 if IS_CONTROL else PAUSE_S)
     session.process.send_signal(signal.SIGCONT)
     reply = session.read_reply()
     print_event(f"a stat that began after the unlink had returned gives {reply.get('error', 'the file')}")
