@@ -1,45 +1,12 @@
 # Bug: LOSS-94
-# Expected failure: a confirmed setting is lost: True
 # Seconds: 20
 # Cores: 1
-"""Machine 2 is down while `cluster configure` succeeds. Machine 1 then returns from a snapshot, and machine 0 is down
-during the next change, which comes from another copy of the cluster directory.
+"""A machine returns with a copy of its directory that lacks a confirmed setting.
 
-Expected: no change that has succeeded is lost, or the second command is refused. With --control machine 1 keeps
-its files.
+Expected: no change that has succeeded is lost, or the second command is refused.
 """
 
-import shutil
-import time
+from register_rollback import lose_setting_by_rollback
+from reproducer import run_reproducer
 
-from reproducer import IS_CONTROL, run_reproducer, run_shell
-from suspected_helpers import Cluster, print_event
-
-
-def main():
-    cluster = Cluster()
-    cluster.run_command(f"cluster up --shards 1 --capacity-gib 1 {cluster.start_agents(3)}", is_quiet=True)
-    shutil.copytree("cluster", "second")
-    cluster.kill_agent(1)
-    time.sleep(0.5)
-    run_shell("cp -a --sparse=always cluster-agent1 snapshot")
-    cluster.start_agent(1)
-    cluster.kill_agent(2)
-    cluster.run_command("cluster configure --rebuild-delay 86400")
-    for index in (0, 1):
-        cluster.kill_agent(index)
-    time.sleep(0.5)
-    if not IS_CONTROL:
-        run_shell("rm -r cluster-agent1; mv snapshot cluster-agent1")
-    for index in (1, 2):
-        cluster.start_agent(index)
-    is_confirmed = Cluster("second").run_command("cluster configure --max-concurrent-rebuilds 5", False).returncode == 0
-    cluster.start_agent(0)
-    time.sleep(3)
-    settings = cluster.run_command("cluster configure").stdout
-    is_lost = "86400" not in settings or is_confirmed and "rebuilds 5" not in settings
-    print_event(f"a confirmed setting is lost: {is_lost}")
-    return is_lost
-
-
-run_reproducer(main)
+run_reproducer(lambda: lose_setting_by_rollback("rm -r cluster-agent1; mv snapshot cluster-agent1"))

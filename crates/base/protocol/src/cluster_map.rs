@@ -2,8 +2,11 @@
 //!
 //! The map is a routing hint: each shard's own log decides its membership, so a stale map costs
 //! time and never a right answer. Every node holds a copy. A member's record has one writer and a
-//! version, and a removal is final, so [`ClusterMap::merge`] brings copies to the same value in
-//! whichever order they meet.
+//! version, and within an era a removal is final, so [`ClusterMap::merge`] brings copies to the same
+//! value in whichever order they meet.
+//!
+//! All records of a shard name one era of its log. Those of a later era replace them all, because that
+//! era may have abandoned their additions and removals.
 //!
 //! Shards are only ever added. A new shard first exists, so that servers accept its messages, and is
 //! later *opened* for inodes. Both counts only grow, so they merge in the same way.
@@ -12,11 +15,15 @@
 //! `witnesses` or `all`.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
+use crate::{Era, MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
+
+/// The least address in a merge.
+const UNKNOWN_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
 /// The size of a cluster. Its methods list the members with which the cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +77,8 @@ impl MemberKind {
 /// The order is that of a merge: the greater record wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MemberRecord {
+    #[serde(default)]
+    pub era: Era,
     pub is_removed: bool,
     /// Counts the changes of `address`.
     pub version: u32,
@@ -80,8 +89,8 @@ pub struct MemberRecord {
 }
 
 impl MemberRecord {
-    pub fn new(kind: MemberKind, address: SocketAddr) -> Self {
-        Self { is_removed: false, version: 0, address, kind }
+    pub fn new(era: Era, kind: MemberKind, address: SocketAddr) -> Self {
+        Self { era, is_removed: false, version: 0, address, kind }
     }
 }
 
@@ -102,6 +111,11 @@ pub struct Topology {
     pub map: ClusterMap,
 }
 
+fn get_member_range(shard: ShardId) -> RangeInclusive<ReplicaId> {
+    let [first, last] = [0, u8::MAX].map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
+    first..=last
+}
+
 impl ClusterMap {
     /// Returns the map of a new cluster.
     pub fn new(
@@ -115,7 +129,7 @@ impl ClusterMap {
 
     /// Returns the map of a new cluster whose network needs no addresses.
     pub fn without_addresses(config: ClusterConfig) -> Self {
-        Self::new(config, |_| ([0; 4], 0).into())
+        Self::new(config, |_| UNKNOWN_ADDRESS)
     }
 
     pub fn config(&self) -> ClusterConfig {
@@ -171,7 +185,12 @@ impl ClusterMap {
         self.list_records().map(|(replica, record)| self.count_changes(replica, record)).sum()
     }
 
-    pub fn count_changes(&self, replica: ReplicaId, record: MemberRecord) -> u64 {
+    /// Whether `record` differs from the one with which the shard was created.
+    pub fn is_changed(&self, replica: ReplicaId, record: MemberRecord) -> bool {
+        record.era > Era(0) || self.count_changes(replica, record) > 0
+    }
+
+    fn count_changes(&self, replica: ReplicaId, record: MemberRecord) -> u64 {
         let is_added = replica.index.0 >= self.config.replicas;
         u64::from(is_added) + u64::from(record.version) + u64::from(record.is_removed)
     }
@@ -179,7 +198,25 @@ impl ClusterMap {
     /// Returns the records of `shard` that differ from those with which it was created.
     pub fn list_changes(&self, shard: ShardId) -> Vec<(ReplicaId, MemberRecord)> {
         let records = self.list_shard_records(shard);
-        records.filter(|&(replica, record)| self.count_changes(replica, record) > 0).collect()
+        records.filter(|&(replica, record)| self.is_changed(replica, record)).collect()
+    }
+
+    pub fn get_era(&self, shard: ShardId) -> Era {
+        self.list_all_shard_records(shard).next().map_or(Era(0), |(_, record)| record.era)
+    }
+
+    /// Declares the records of `shard` to be those of `era`, unless they are of a later one.
+    pub fn confirm_era(&mut self, shard: ShardId, era: Era) {
+        let records = self.records.range_mut(get_member_range(shard));
+        records.for_each(|(_, record)| record.era = record.era.max(era));
+    }
+
+    /// Leaves `shard` only its first members, with records that lose every merge in `era`.
+    fn reset_shard(&mut self, shard: ShardId, era: Era) {
+        self.records.extract_if(get_member_range(shard), |_, _| true).for_each(drop);
+        let record = MemberRecord::new(era, MemberKind::Replica, UNKNOWN_ADDRESS);
+        self.records
+            .extend(self.config.list_shard_replicas(shard).map(|replica| (replica, record)));
     }
 
     fn list_shard_records(
@@ -194,9 +231,12 @@ impl ClusterMap {
         &self,
         shard: ShardId,
     ) -> impl Iterator<Item = (ReplicaId, MemberRecord)> + Clone {
-        let [first, last] =
-            [0, u8::MAX].map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
-        self.records.range(first..=last).map(|(&replica, &record)| (replica, record))
+        self.records.range(get_member_range(shard)).map(|(&replica, &record)| (replica, record))
+    }
+
+    /// Includes removed members.
+    pub fn get_record(&self, member: ReplicaId) -> Option<MemberRecord> {
+        self.records.get(&member).copied()
     }
 
     /// Returns `None` for a member that is unknown or removed.
@@ -262,7 +302,8 @@ impl ClusterMap {
     /// Has no effect on a member that the map has.
     pub fn add_witness(&mut self, witness: ReplicaId, address: SocketAddr) {
         if !self.records.contains_key(&witness) {
-            self.merge_record(witness, MemberRecord::new(MemberKind::Witness, address));
+            let era = self.get_era(witness.shard);
+            self.merge_record(witness, MemberRecord::new(era, MemberKind::Witness, address));
         }
     }
 
@@ -272,7 +313,8 @@ impl ClusterMap {
         let version = previous
             .map_or(0, |record| record.version.saturating_add((record.address != address).into()));
         let kind = self.records.get(&replica).map(|record| record.kind).unwrap_or_default();
-        self.merge_record(replica, MemberRecord { version, ..MemberRecord::new(kind, address) });
+        let record = MemberRecord::new(self.get_era(replica.shard), kind, address);
+        self.merge_record(replica, MemberRecord { version, ..record });
     }
 
     /// Call it only once the shard has committed the removal.
@@ -305,13 +347,18 @@ impl ClusterMap {
 
     /// Returns whether `record` belongs to a shard of the cluster and is newer than the known one.
     pub fn is_outdated_by(&self, replica: ReplicaId, record: MemberRecord) -> bool {
-        replica.shard.0 < self.config.shards && Some(&record) > self.records.get(&replica)
+        replica.shard.0 < self.config.shards
+            && Some(&record) > self.records.get(&replica)
+            && record.era >= self.get_era(replica.shard)
     }
 
     /// Returns whether the map has changed.
     pub fn merge_record(&mut self, replica: ReplicaId, record: MemberRecord) -> bool {
         let is_newer = self.is_outdated_by(replica, record);
         if is_newer {
+            if record.era > self.get_era(replica.shard) {
+                self.reset_shard(replica.shard, record.era);
+            }
             self.records.insert(replica, record);
         }
         is_newer
@@ -360,6 +407,27 @@ mod tests {
         map.remove_member(witness);
         map.add_witness(witness, ([10; 4], 4).into());
         assert!(map.is_witness(witness) && map.list_witnesses(witness.shard).next().is_none());
+    }
+
+    /// LOSS-88, HANG-120
+    #[test]
+    fn later_era_replaces_all_records_of_its_shard_in_either_order() {
+        let initial = ClusterMap::new(ClusterConfig::default(), |_| ([10; 4], 1).into());
+        let (mut abandoned, mut later) = (initial.clone(), initial);
+        abandoned.remove_member(get_replica(0));
+        abandoned.set_address(get_replica(3), ([10; 4], 9).into());
+        abandoned.set_address(get_replica(4), ([10; 4], 9).into());
+        abandoned.add_witness(get_replica(255), ([10; 4], 9).into());
+        later.confirm_era(ShardId(1), Era(7));
+        later.set_address(get_replica(3), ([10; 4], 2).into());
+
+        let mut client = abandoned.clone();
+        for (replica, record) in later.list_changes(ShardId(1)) {
+            client.merge_record(replica, record);
+        }
+        assert!(!later.merge(&abandoned) && abandoned.merge(&later));
+        assert_eq!([&abandoned, &client], [&later; 2]);
+        assert!(later.list_all_members(ShardId(1)).eq([0, 1, 2, 3].map(get_replica)));
     }
 
     #[test]

@@ -18,7 +18,7 @@ pub use self::fixed_buffer::FixedBuffer;
 
 /// Exchanged when a connection opens. Postcard has no field tags, so any change to a message other
 /// than a new last variant needs a new version.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 
 /// Two releases can be mixed in a cluster if each accepts the version that the other sends. So a
 /// new version is first accepted by one release and then sent by the next.

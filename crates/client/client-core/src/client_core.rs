@@ -349,10 +349,20 @@ impl<T> ClientCore<T> {
         if records.is_empty() {
             return;
         }
+        let previous = Arc::clone(&self.shared.cluster_map);
         let map = Arc::make_mut(&mut self.shared.cluster_map);
         records.retain(|&(replica, record)| map.merge_record(replica, record));
+        // A record of a later era also drops the members that the era does not have.
+        let shards = records.iter().map(|(replica, _)| replica.shard);
+        let members =
+            shards.flat_map(|shard| previous.list_members(shard).chain(map.list_members(shard)));
+        let changes = std::collections::BTreeMap::from_iter(
+            members
+                .filter(|&replica| map.get_address(replica) != previous.get_address(replica))
+                .map(|replica| (replica, map.get_address(replica).is_none())),
+        );
         self.relay.set_cluster_map(Arc::clone(&self.shared.cluster_map));
-        for (replica, MemberRecord { is_removed, .. }) in records {
+        for (replica, is_removed) in changes {
             let leader = self.shared.leader_mut(replica.shard);
             leader.remove_member(replica.index);
             if !is_removed {

@@ -3,14 +3,18 @@
 //! The file is two slots of equal size, which are overwritten in place and so need no free space. An update
 //! writes and syncs the first, and then the second. After a power loss, or damage to one slot, the first
 //! valid slot therefore has every update that was confirmed.
+//!
+//! Each slot names the identity of its file, which no copy preserves. The acceptor of a copy is blank.
 
 use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, fchown};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use flushline_control::register::Acceptor;
+use flushline_control::register::{Acceptor, ParticipantId};
+use flushline_server::get_file_identity;
 use flushline_transport::ClusterDirectory;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -26,12 +30,26 @@ const MIN_SLOT_BYTES: usize = 64 << 10;
 const STATES_PER_SLOT: usize = 4;
 
 /// A slot is the XXH3 hash of the rest, the format version, a length, and this in MessagePack with field names.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+struct SlotPayload {
+    deployment: DeploymentId,
+    machine_index: usize,
+    acceptor: Acceptor<ClusterState>,
+    /// `None` in a file of an earlier release.
+    #[serde(default)]
+    file_identity: Option<u64>,
+}
+
+#[derive(Clone, PartialEq)]
 pub(crate) struct StoredRegister {
     pub deployment: DeploymentId,
     pub machine_index: usize,
     pub acceptor: Acceptor<ClusterState>,
+}
+
+pub(crate) fn generate_blank_id() -> ParticipantId {
+    ParticipantId::new(RandomState::new().hash_one(()))
 }
 
 impl StoredRegister {
@@ -52,7 +70,13 @@ impl StoredRegister {
                 version == FORMAT_VERSION,
                 "its format version is {version}, not {FORMAT_VERSION}"
             );
-            Ok(Some(rmp_serde::from_slice::<Self>(payload)?))
+            let SlotPayload { deployment, machine_index, mut acceptor, file_identity } =
+                rmp_serde::from_slice(payload)?;
+            let actual_identity = get_file_identity(&path.metadata()?);
+            if file_identity.is_some_and(|identity| identity != actual_identity) {
+                acceptor.mark_blank(generate_blank_id());
+            }
+            Ok(Some(Self { deployment, machine_index, acceptor }))
         };
         let stored = load_slots().with_context(|| path.display().to_string())?;
         Ok(stored.filter(|stored| stored.deployment == id))
@@ -60,21 +84,53 @@ impl StoredRegister {
 
     /// Returns once this is durable. If the filesystem has space, it also reserves enough for `state` to double.
     pub fn store(&self, directory: &ClusterDirectory, state: &ClusterState) -> anyhow::Result<()> {
-        let payload = rmp_serde::to_vec_named(self)?;
-        let header = [FORMAT_VERSION, payload.len().try_into()?].map(u32::to_le_bytes);
-        let body = [header.as_flattened(), &payload].concat();
-        let slot = [&xxh3_64(&body).to_le_bytes()[..], &body].concat();
         let reserved_bytes = (STATES_PER_SLOT * rmp_serde::to_vec_named(state)?.len())
-            .max(slot.len())
             .max(MIN_SLOT_BYTES)
             .next_power_of_two();
         let path = get_path(directory);
-        let result = match overwrite_slots(&path, &slot) {
+        let result = match self.overwrite_slots(&path) {
             Ok(slot_bytes) if slot_bytes >= reserved_bytes => Ok(()),
-            result => replace_file(directory, slot, reserved_bytes)
+            result => (self.replace_file(directory, reserved_bytes))
                 .or_else(|error| result.map(drop).or(Err(error))),
         };
         result.with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn encode_slot(&self, file: &File) -> io::Result<Vec<u8>> {
+        let Self { deployment, machine_index, acceptor } = self.clone();
+        let file_identity = Some(get_file_identity(&file.metadata()?));
+        let payload = SlotPayload { deployment, machine_index, acceptor, file_identity };
+        let payload = rmp_serde::to_vec_named(&payload).map_err(io::Error::other)?;
+        let length = payload.len().try_into().map_err(io::Error::other)?;
+        let header = [FORMAT_VERSION, length].map(u32::to_le_bytes);
+        let body = [header.as_flattened(), &payload].concat();
+        Ok([&xxh3_64(&body).to_le_bytes()[..], &body].concat())
+    }
+
+    /// Returns the size of a slot.
+    fn overwrite_slots(&self, path: &std::path::Path) -> io::Result<usize> {
+        let file = File::options().write(true).open(path)?;
+        let (slot, slot_bytes) = (self.encode_slot(&file)?, file.metadata()?.len() / 2);
+        if slot.len() as u64 > slot_bytes {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        for offset in [0, slot_bytes] {
+            file.write_all_at(&slot, offset)?;
+            file.sync_data()?;
+        }
+        Ok(slot_bytes as usize)
+    }
+
+    fn replace_file(&self, directory: &ClusterDirectory, min_slot_bytes: usize) -> io::Result<()> {
+        let mut file = NamedTempFile::new_in(directory.path())?;
+        let mut slot = self.encode_slot(file.as_file())?;
+        slot.resize(slot.len().next_power_of_two().max(min_slot_bytes), 0);
+        // Root leaves the file to the directory's owner. For any other user this fails, and changes nothing.
+        _ = fchown(&file, Some(directory.path().metadata()?.uid()), None);
+        file.write_all(&slot.repeat(2))?;
+        file.as_file().sync_all()?;
+        file.persist(get_path(directory))?;
+        File::open(directory.path())?.sync_all()
     }
 }
 
@@ -86,35 +142,6 @@ fn verify_slot(slot: &[u8]) -> Option<(u32, &[u8])> {
     let payload = rest.get(..u32::from_le_bytes(*length) as usize)?;
     let is_valid = xxh3_64(&body[..body.len() - rest.len() + payload.len()]).to_le_bytes() == *hash;
     is_valid.then_some((u32::from_le_bytes(*version), payload))
-}
-
-/// Returns the size of a slot.
-fn overwrite_slots(path: &std::path::Path, slot: &[u8]) -> io::Result<usize> {
-    let file = File::options().write(true).open(path)?;
-    let slot_bytes = file.metadata()?.len() / 2;
-    if slot.len() as u64 > slot_bytes {
-        return Err(io::ErrorKind::StorageFull.into());
-    }
-    for offset in [0, slot_bytes] {
-        file.write_all_at(slot, offset)?;
-        file.sync_data()?;
-    }
-    Ok(slot_bytes as usize)
-}
-
-fn replace_file(
-    directory: &ClusterDirectory,
-    mut slot: Vec<u8>,
-    slot_bytes: usize,
-) -> io::Result<()> {
-    slot.resize(slot_bytes, 0);
-    let mut file = NamedTempFile::new_in(directory.path())?;
-    // Root leaves the file to the directory's owner. For any other user this fails, and changes nothing.
-    _ = fchown(&file, Some(directory.path().metadata()?.uid()), None);
-    file.write_all(&slot.repeat(2))?;
-    file.as_file().sync_all()?;
-    file.persist(get_path(directory))?;
-    File::open(directory.path())?.sync_all()
 }
 
 fn get_path(directory: &ClusterDirectory) -> PathBuf {
@@ -165,6 +192,25 @@ mod tests {
         }
         assert!(StoredRegister::load(&directory, DeploymentId(2)).unwrap().is_none());
         assert!(load_bytes(&vec![0; new_bytes.len()]).is_none() && load_bytes(&[]).is_none());
+    }
+
+    /// LOSS-94
+    #[test]
+    fn acceptor_of_a_copied_file_is_blank_until_a_decision_enrolls_it() {
+        let temporary = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary.path());
+        let load_register = || StoredRegister::load(&directory, DeploymentId(1)).unwrap().unwrap();
+        let ((register, state), copy_path) = (build_register(1), temporary.path().join("copy"));
+        register.store(&directory, &state).unwrap();
+        assert_eq!(load_register().acceptor.blank_id(), None);
+        // Birth times come from the kernel's coarse clock.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        fs::copy(get_path(&directory), &copy_path).unwrap();
+        fs::rename(copy_path, get_path(&directory)).unwrap();
+        let copy = load_register();
+        assert!(copy.acceptor.blank_id().is_some() && copy.acceptor.chosen() == Some(&state));
+        copy.store(&directory, &state).unwrap();
+        assert!(load_register() == copy);
     }
 
     #[test]

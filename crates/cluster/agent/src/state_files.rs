@@ -6,7 +6,7 @@ use std::io;
 
 use flushline_control::register::Revision;
 use flushline_control::{ClusterSettings, ClusterState, JobLimits, MachineRecord};
-use flushline_protocol::ClusterId;
+use flushline_protocol::{ClusterId, Era, ShardId};
 use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ const LOCK_FILE: &str = "placement.lock";
 const RESTORE_MARKER_FILE: &str = "incomplete-restore.toml";
 /// Version 2 added `cluster_id` and `first_unopened_shard`, and version 3 `revision`, `job_limits` and the machines' ids.
 const FORMAT_VERSION: u32 = 3;
+const FIRST_VERSION_WITH_REGISTER: u32 = 3;
 const RESTORE_MARKER_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +30,9 @@ struct PlacementFile {
     /// The hosts from this shard on may have been abandoned. A client that stores the opening of these
     /// shards in `topology.toml` does not confirm them.
     first_unopened_shard: Option<u16>,
+    /// The era of each shard's hosts, unless that is 0. A client may store a later one in `topology.toml`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    eras: Vec<(ShardId, Era)>,
     #[serde(default, skip_serializing_if = "Revision::is_initial")]
     revision: Revision,
     settings: ClusterSettings,
@@ -48,6 +52,7 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
         format_version,
         cluster_id,
         first_unopened_shard,
+        eras,
         revision,
         settings,
         job_limits,
@@ -78,7 +83,20 @@ pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterS
             .replicas
             .retain(|&id| topology.get_address(id).is_some() || topology.is_removed(id));
     }
-    Ok(Some(ClusterState { topology, machines, settings, revision, job_limits }))
+    let mut state = ClusterState { topology, machines, settings, revision, job_limits };
+    let eras = BTreeMap::from_iter(eras);
+    for shard in state.topology.config().list_shards() {
+        if state.topology.get_era(shard) > eras.get(&shard).copied().unwrap_or_default() {
+            state.forget_added_hosts(shard);
+        }
+    }
+    Ok(Some(state))
+}
+
+/// Whether a release without a register has stored the state of `directory`.
+pub(crate) fn is_older_than_register(directory: &ClusterDirectory) -> bool {
+    let file = read_toml::<PlacementFile>(&directory.path().join(PLACEMENT_FILE));
+    file.is_ok_and(|file| file.format_version < FIRST_VERSION_WITH_REGISTER)
 }
 
 /// Merges this state into that of `directory`. Several processes may do so at once.
@@ -123,7 +141,9 @@ fn write_files(
 ) -> Result<(), FileError> {
     // In this order, every member of the stored map has a host.
     let ClusterState { topology, machines, settings, revision, job_limits } = state;
+    let eras = topology.config().list_shards().map(|shard| (shard, topology.get_era(shard)));
     let file = PlacementFile {
+        eras: eras.filter(|(_, era)| *era > Era(0)).collect(),
         format_version: FORMAT_VERSION,
         cluster_id: topology.cluster_id.filter(|_| names_cluster),
         first_unopened_shard: Some(topology.open_shard_count())

@@ -295,12 +295,13 @@ impl Operator<'_> {
         self.add_witness_records(&mut shards).map(|()| shards)
     }
 
-    /// A resumption overrules the witnesses, so its era must be above theirs.
+    /// A resumption overrules the witnesses and the cluster map, so its era must be above theirs.
     fn add_witness_records(&self, shards: &mut [StoppedShard]) -> Result<(), AgentError> {
         let topology = &self.deployment.get_state().topology;
         let witnesses = shards.iter().flat_map(|stopped| topology.list_witnesses(stopped.shard));
         let statuses = fetch_statuses(self.deployment, witnesses)?;
         for stopped in shards {
+            stopped.era = stopped.era.max(topology.get_era(stopped.shard));
             for (&witness, status) in statuses.iter().filter(|(id, _)| id.shard == stopped.shard) {
                 stopped.era = stopped.era.max(status.log.term.era());
                 stopped.witnessed =
@@ -412,6 +413,8 @@ impl Operator<'_> {
         let eras = run_for_each_shard(shards, |stopped| {
             Ok((stopped.shard, self.force_members(stopped, stopped.list_forced_members())))
         })?;
+        let forced = eras.iter().filter_map(|(shard, era)| Some((*shard, *era.as_ref().ok()?)));
+        self.deployment.publish_eras(forced)?;
         run_for_each_shard(&eras, |(shard, era)| {
             Ok(era.clone().and_then(|era| self.wait_for_resumption(*shard, era, |_| true)))
         })
@@ -448,6 +451,7 @@ impl Operator<'_> {
         let mut stopped = [self.reopen_disks(replica.shard)?];
         self.add_witness_records(&mut stopped)?;
         let era = self.force_members(&stopped[0], [replica].into_iter())?;
+        self.deployment.publish_eras([(replica.shard, era)])?;
         self.wait_for_resumption(replica.shard, era, |statuses| {
             let role = statuses.get(&replica).map(|status| status.log.role);
             matches!(role, Some(Role::Follower | Role::Leader))

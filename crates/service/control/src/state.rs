@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use flushline_protocol::{ReplicaId, ShardId, Topology, codec};
+use flushline_protocol::{Era, MemberRecord, ReplicaId, ShardId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::register::{Quorum, RegisterValue, Revision};
@@ -38,6 +38,9 @@ pub struct ClusterState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct JobLimits {
+    /// That of the last decision, so that a forced one prevails over the changes that it has abandoned.
+    #[serde(default)]
+    pub generation: u32,
     /// Counts an operator's changes of `limits`.
     pub version: u32,
     /// In the order of their jobs.
@@ -46,7 +49,7 @@ pub struct JobLimits {
 
 impl JobLimits {
     pub fn is_initial(&self) -> bool {
-        self.version == 0
+        (self.generation, self.version) == (0, 0)
     }
 }
 
@@ -158,6 +161,7 @@ impl RegisterValue for ClusterState {
     }
 
     fn set_revision(&mut self, revision: Revision) {
+        self.job_limits.generation = revision.generation;
         self.revision = revision;
     }
 
@@ -175,10 +179,21 @@ impl ClusterState {
     pub fn merge(&mut self, other: &Self) -> bool {
         let (digest, mut other) = (self.compute_digest(), Cow::Borrowed(other));
         for shard in self.list_conflicting_shards(&other) {
+            // The eras of two placements do not order them.
+            self.topology.map.confirm_era(shard, other.topology.get_era(shard));
+            other.to_mut().topology.map.confirm_era(shard, self.topology.get_era(shard));
             if self.rank_placement(shard) > other.rank_placement(shard) {
                 other.to_mut().abandon_placement(shard, self);
             } else {
                 self.abandon_placement(shard, &other);
+            }
+        }
+        for shard in (0..self.topology.shard_count().min(other.topology.shard_count())).map(ShardId)
+        {
+            match self.topology.get_era(shard).cmp(&other.topology.get_era(shard)) {
+                Ordering::Less => self.abandon_era(shard, &other),
+                Ordering::Equal => {}
+                Ordering::Greater => other.to_mut().abandon_era(shard, self),
             }
         }
         self.topology.map.merge(&other.topology);
@@ -255,6 +270,56 @@ impl ClusterState {
                 self.topology.map.set_address(replica, address);
             }
         }
+    }
+
+    /// Gives `shard` the members that `winner` has in its later era. A merge with `winner` must follow.
+    /// A member that both have on one machine keeps the newer address, since its machine may have moved.
+    fn abandon_era(&mut self, shard: ShardId, winner: &Self) {
+        let get_host_id =
+            |state: &Self, member| Some(state.get_machine_id(state.find_host(member)?));
+        let records = Vec::from_iter(winner.topology.list_all_shard_records(shard).map(
+            |(member, record)| {
+                let is_shared = get_host_id(self, member) == get_host_id(winner, member);
+                let own = self
+                    .topology
+                    .get_record(member)
+                    .filter(|own| is_shared && own.version > record.version);
+                let MemberRecord { version, address, .. } = own.unwrap_or(record);
+                (member, MemberRecord { version, address, ..record })
+            },
+        ));
+        for (member, record) in records {
+            self.topology.map.merge_record(member, record);
+        }
+        self.forget_added_hosts(shard);
+    }
+
+    /// Forgets the machines of the members that `shard` was not created with, because another era may
+    /// give their indexes to other members.
+    pub fn forget_added_hosts(&mut self, shard: ShardId) {
+        let replica_count = self.topology.replica_count();
+        let is_kept = |member: &ReplicaId| member.shard != shard || member.index.0 < replica_count;
+        for machine in &mut self.machines {
+            machine.replicas.retain(is_kept);
+            machine.requested_replicas.retain(is_kept);
+        }
+    }
+
+    /// Makes the members of `shard` prevail over those of earlier eras. On one machine they never change.
+    pub fn confirm_era(&mut self, shard: ShardId, era: Era) {
+        if self.machines.len() > 1 {
+            self.topology.map.confirm_era(shard, era);
+        }
+    }
+
+    /// Whether the agent of `machine` wrote `stored` before it joined as that machine. The state is then
+    /// outdated, or belongs to a history that a restore has abandoned.
+    pub fn is_stored_before_addition(&self, stored: &Self, machine: usize) -> bool {
+        stored.machines.len() <= machine
+            || self.machines.get(machine).is_some_and(|record| {
+                record.status != MachineStatus::Active
+                    && stored.get_machine_id(machine) != self.get_machine_id(machine)
+            })
     }
 
     /// The machines with which the cluster was created, and those that earlier releases added, derive
@@ -469,6 +534,33 @@ mod tests {
                 first.merge(second);
                 assert_eq!(first, expected);
             }
+        }
+    }
+
+    /// LOSS-88
+    #[test]
+    fn later_era_prevails_over_members_and_hosts_but_not_over_a_move_in_either_order() {
+        let get_member =
+            |index| ReplicaId { index: flushline_protocol::ReplicaIndex(index), ..ADDED };
+        let add_member = |state: &mut ClusterState, index, host: usize| {
+            state.machines[host].replicas.insert(get_member(index));
+            state.topology.map.set_address(get_member(index), state.machines[host].agent.address);
+        };
+        let (mut abandoned, mut later) = (place_added_shard(0), place_added_shard(0));
+        add_member(&mut abandoned, 1, 1);
+        add_member(&mut abandoned, 2, 2);
+        later.confirm_era(ADDED.shard, Era(7));
+        add_member(&mut later, 1, 2);
+        let mut expected = later.clone();
+        for state in [&mut abandoned, &mut expected] {
+            state.move_machine(0, ([127, 0, 0, 8], 1).into());
+            state.move_machine(1, ([127, 0, 0, 9], 1).into());
+        }
+        abandoned.topology.map.remove_member(ADDED);
+        for (mut first, second) in [(later.clone(), &abandoned), (abandoned.clone(), &later)] {
+            first.merge(second);
+            assert_eq!(first, expected);
+            assert!(!first.merge(&abandoned) && !first.merge(&later));
         }
     }
 

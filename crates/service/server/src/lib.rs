@@ -17,10 +17,11 @@ use std::path::{Path, PathBuf};
 
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
-pub use flushline_consensus::WITNESS_DISK_BYTES;
+pub use flushline_consensus::{WITNESS_DISK_BYTES, WitnessRecord};
 use flushline_protocol::{ClusterMap, ReplicaId, ServerEvent, ServerFault, Timestamp};
 use flushline_replica::{Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_transport::FileError;
+pub use start_record::get_file_identity;
 
 /// The file in a cluster directory that holds its [`StoreConfig`](flushline_store::StoreConfig).
 pub fn get_store_config_path(cluster_directory: &Path) -> PathBuf {

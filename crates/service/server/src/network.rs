@@ -165,10 +165,12 @@ impl Network {
     pub fn merge_cluster_map(&mut self, map: &ClusterMap) {
         self.topology.map.merge_added_shards(map);
         self.is_grouped = self.endpoint.adapt_pacing(self.topology.open_shard_count());
-        for (peer, record) in map.list_all_records() {
-            if self.topology.map.merge_record(peer, record)
-                && let Some(PeerLink::Open(connection)) = self.peer_links.remove(&peer)
-            {
+        let previous = self.topology.map.clone();
+        self.topology.map.merge(map);
+        let mut peers = Vec::from_iter(self.peer_links.keys().copied());
+        peers.retain(|&peer| self.topology.get_address(peer) != previous.get_address(peer));
+        for peer in peers {
+            if let Some(PeerLink::Open(connection)) = self.peer_links.remove(&peer) {
                 self.outgoing_peers.remove(&connection);
                 self.offered_peers.remove(&connection);
                 self.peer_thread.close_connection(&mut self.endpoint, connection);

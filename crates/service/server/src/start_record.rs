@@ -41,7 +41,8 @@ pub struct StartRecordFile {
     unwritten_id: Option<StartId>,
 }
 
-fn get_file_identity(metadata: &Metadata) -> u64 {
+/// Differs between a file and its copies, but survives a rename.
+pub fn get_file_identity(metadata: &Metadata) -> u64 {
     get_birth_time(metadata).unwrap_or(metadata.ino())
 }
 

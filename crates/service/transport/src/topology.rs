@@ -4,8 +4,8 @@ pub use flushline_protocol::Topology;
 use std::net::SocketAddr;
 
 use flushline_protocol::{
-    ClusterConfig, ClusterId, ClusterMap, MAX_SHARD_COUNT, MemberKind, MemberRecord, ReplicaId,
-    ReplicaIndex, ShardId,
+    ClusterConfig, ClusterId, ClusterMap, Era, MAX_SHARD_COUNT, MemberKind, MemberRecord,
+    ReplicaId, ReplicaIndex, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,7 @@ pub(crate) struct TopologyFile {
 struct MemberChange {
     shard: ShardId,
     replica: ReplicaIndex,
+    era: Option<Era>,
     address: SocketAddr,
     version: u32,
     is_removed: bool,
@@ -46,14 +47,15 @@ impl TopologyFile {
         let mut shards = vec![Vec::new(); topology.shard_count().into()];
         let mut changes = Vec::new();
         for (replica @ ReplicaId { shard, index }, record) in topology.list_all_records() {
-            let MemberRecord { is_removed, version, address, kind } = record;
+            let MemberRecord { era, is_removed, version, address, kind } = record;
             if index.0 < topology.replica_count() {
                 shards[usize::from(shard.0)].push(address);
             }
-            if topology.count_changes(replica, record) > 0 {
+            if topology.is_changed(replica, record) {
                 changes.push(MemberChange {
                     shard,
                     replica: index,
+                    era: (era > Era(0)).then_some(era),
                     address,
                     version,
                     is_removed,
@@ -93,7 +95,7 @@ impl TopologyFile {
             map.open_shards(open_count);
             map.add_shards(config.shards, get_address);
         }
-        for MemberChange { shard, replica: index, address, version, is_removed, kind } in
+        for MemberChange { shard, replica: index, era, address, version, is_removed, kind } in
             self.changes
         {
             if shard.0 >= config.shards {
@@ -101,7 +103,7 @@ impl TopologyFile {
             }
             map.merge_record(
                 ReplicaId { shard, index },
-                MemberRecord { is_removed, version, address, kind },
+                MemberRecord { era: era.unwrap_or_default(), is_removed, version, address, kind },
             );
         }
         Ok(Topology { cluster_id: self.cluster_id, map })

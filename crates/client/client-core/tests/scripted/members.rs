@@ -21,6 +21,7 @@ fn shard_whose_members_were_all_replaced_is_found_through_another_shard() {
     fixture.hints[1] = build_hint(7, 4);
     let records = (0..6).map(|index| {
         let record = MemberRecord {
+            era: Default::default(),
             is_removed: index < 3,
             version: 0,
             address: ([1; 4], 1).into(),

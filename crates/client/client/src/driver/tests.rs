@@ -239,7 +239,10 @@ fn a_server_at_the_old_address_of_another_supplies_the_map() {
     fixture.map = cluster.topology.map.clone();
     fixture.map.merge_record(
         leader,
-        MemberRecord { is_removed: false, version: 1, address, kind: Default::default() },
+        MemberRecord {
+            version: 1,
+            ..MemberRecord::new(Default::default(), Default::default(), address)
+        },
     );
     fixture.driver = Driver::new(cluster.create_config(), cluster).unwrap();
     fixture.driver.core_mut().open_session(CLIENT, GROUP);

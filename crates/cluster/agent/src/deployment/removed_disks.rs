@@ -28,6 +28,7 @@ impl Deployment {
         let removed = machines.flat_map(|machine| machine.replicas.iter().copied());
         let disk = removed
             .filter(|&replica| replica.shard == shard && state.topology.is_removed(replica))
+            .filter(|&replica| !state.topology.is_witness(replica))
             .filter_map(inspect_disk)
             .filter(has_entries)
             .max_by_key(|disk| disk.log_end)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::{ReplicaId, Timestamp};
+use flushline_protocol::{Era, ReplicaId, ShardId, Timestamp};
 use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_running_clock};
 
 use super::Deployment;
@@ -76,8 +76,28 @@ impl Deployment {
 
     /// Merges the states that the agents have stored, so it also works while the cluster is down.
     pub(super) fn merge_stored_states(&self) -> Result<(), AgentError> {
-        let replies = self.call_briefly(ReadStoredState {});
-        replies.values().flatten().flatten().try_for_each(|state| self.merge_state(state))
+        let state = self.get_state();
+        let replies = self.call_briefly(ReadStoredState {}).into_iter();
+        replies
+            .filter_map(|(machine, reply)| Some((machine, reply.ok()??)))
+            .filter(|(machine, stored)| !state.is_stored_before_addition(stored, *machine))
+            .try_for_each(|(_, stored)| self.merge_state(&stored))
+    }
+
+    /// Makes the members that this handle knows prevail over those of the history that each era abandons.
+    /// It first merges no state, because a machine with that history may just have returned.
+    pub fn publish_eras(
+        &self,
+        eras: impl IntoIterator<Item = (ShardId, Era)>,
+    ) -> Result<(), AgentError> {
+        let mut state = (*self.get_state()).clone();
+        eras.into_iter().for_each(|(shard, era)| state.confirm_era(shard, era));
+        if state != *self.get_state() {
+            self.merge_state(&state)?;
+            self.call_briefly(MergeState { state });
+            self.cache_state();
+        }
+        Ok(())
     }
 
     /// Like [`Self::commit_change`], but it needs no agent and is not ordered with other commands. It is

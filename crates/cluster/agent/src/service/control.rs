@@ -173,8 +173,7 @@ impl Agent {
             let config = serde_json::from_str(&request.config_json)?;
             let (directory, mut state) = (self.get_deployment_directory(id), request.state);
             match load_decided_state(&directory, id)? {
-                // The agent stored this as a machine that was removed, and now joins as a new one.
-                Some(stored) if stored.machines.len() <= request.machine_index => {
+                Some(stored) if state.is_stored_before_addition(&stored, request.machine_index) => {
                     state_files::remove_state(&directory)?
                 }
                 Some(stored) => _ = state.merge(&stored),

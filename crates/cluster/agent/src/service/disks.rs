@@ -16,9 +16,9 @@ use flushline_control::{DiskDisposal, select_disk_disposal};
 use flushline_device::{BlockDevice, FileDevice, IoCommand};
 use flushline_namespace::value::{encode_counters, encode_initial_skip, encode_record};
 use flushline_protocol::{
-    Attributes, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
+    Attributes, FileKind, FileTime, InodeId, LogPosition, NamespaceRecord, ReplicaId, ShardId,
 };
-use flushline_server::WITNESS_DISK_BYTES;
+use flushline_server::{WITNESS_DISK_BYTES, WitnessRecord};
 use flushline_store::upgrade::{DiskSummary, inspect_disk, upgrade_disk};
 use flushline_store::{BulkLoader, DiskIdentity, StoreConfig, StoreError};
 use flushline_transport::ClusterDirectory;
@@ -133,6 +133,26 @@ impl Machine {
 }
 
 impl MachineContext {
+    /// Returns `None` for a blank disk. Fails for a missing one, whose volume may not be mounted.
+    pub(super) fn read_log_end(&self, member: ReplicaId) -> anyhow::Result<Option<LogPosition>> {
+        let (path, own) = (self.directory.disk_path(member), self.get_disk_identity(member)?);
+        if self.get_state().topology.is_witness(member) {
+            let mut disk = [0; WITNESS_DISK_BYTES as usize];
+            File::open(path)?.read_exact(&mut disk)?;
+            let record = WitnessRecord::decode(&disk, own).map_err(|it| anyhow::anyhow!("{it}"))?;
+            return Ok(record.map(|record| record.position));
+        }
+        let mut device = FileDevice::open_read_only(&path)?;
+        let store = StoreConfig { capacity_bytes: device.capacity_bytes(), ..self.config.store };
+        let summary = match inspect_disk(&mut device, store) {
+            Err(StoreError::Unformatted) => return Ok(None),
+            result => result.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let is_own = read_identity(&path).is_some_and(|found| own.may_use(found));
+        anyhow::ensure!(is_own, "{} does not belong to {member}", path.display());
+        Ok(Some(summary.last))
+    }
+
     /// Returns whether the disk was deletable.
     fn delete_disk(&self, replica: ReplicaId) -> anyhow::Result<bool> {
         let (path, is_deletable) =

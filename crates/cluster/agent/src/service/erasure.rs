@@ -2,6 +2,8 @@
 //!
 //! The health check of a command is outdated when its request arrives. The cluster map does not
 //! suffice either: it keeps a removal that a restore from older disks has undone.
+//! Nor does the word of any leader: one of an abandoned history lacks entries of
+//! the disk. So the disk's own log is compared with the leader's.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -9,7 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use flushline_protocol::{
-    AdminReply, AdminRequest, Membership, MembershipChange, ReplicaId, ReplicaIndex, Role, ShardId,
+    AdminReply, AdminRequest, Era, LogPosition, Membership, MembershipChange, ReplicaId,
+    ReplicaIndex, Role, ShardId,
 };
 use flushline_transport::{BlockingConnection, read_running_clock};
 
@@ -46,6 +49,7 @@ impl Caller {
 struct ServingLeader {
     replica: ReplicaId,
     membership: Membership,
+    frontier: LogPosition,
     /// The members that answered as its followers.
     followers: BTreeSet<ReplicaIndex>,
     connection: BlockingConnection,
@@ -67,10 +71,20 @@ impl MachineContext {
         let newest = leaders.into_iter().max_by_key(|(status, ..)| status.log.term);
         Ok(newest.map(|(status, replica, connection)| ServingLeader {
             replica,
+            frontier: status.log.frontier,
             membership: status.log.membership,
             followers: followers.map(|(_, replica, _)| replica.index).collect(),
             connection,
         }))
+    }
+
+    /// Returns the position that a leader's frontier must have reached before the disk of the stopped
+    /// `member` is given up. If that disk cannot be read, the era of the cluster map stands in for its own.
+    fn find_required_frontier(&self, member: ReplicaId) -> LogPosition {
+        self.read_log_end(member).map(Option::unwrap_or_default).unwrap_or_else(|_| {
+            let era = self.get_state().topology.get_era(member.shard);
+            LogPosition { term: era.first_term(), ..LogPosition::default() }
+        })
     }
 }
 
@@ -88,7 +102,7 @@ impl ManagedServer {
         loop {
             // This exclusion permits nothing. It keeps concurrent requests from stopping a quorum.
             let commit_latency = self
-                .request_exclusion(caller, deadline - read_running_clock(), timeout)
+                .request_exclusion(caller, Era(0), deadline - read_running_clock(), timeout)
                 .with_context(describe_refusal)?;
             let epoch = {
                 let mut slot = self.slot.lock();
@@ -96,7 +110,8 @@ impl ManagedServer {
                 slot.epoch
             };
             let stop_timeout = SECOND_EXCLUSION_TIMEOUT + COMMIT_LATENCY_FACTOR * commit_latency;
-            let permission = self.request_exclusion(caller, stop_timeout, stop_timeout);
+            let disk_era = self.context.find_required_frontier(self.replica).term.era();
+            let permission = self.request_exclusion(caller, disk_era, stop_timeout, stop_timeout);
             let permission = permission.and_then(|_| caller.wait_for_confirmation());
             let mut slot = self.slot.lock();
             ensure!(
@@ -114,12 +129,13 @@ impl ManagedServer {
         }
     }
 
-    /// Returns once the shard has committed an exclusion that it proposed during this call, with
-    /// the latency of that commit. Refused requests are repeated for `timeout`. Fails once `caller`
-    /// has disconnected.
+    /// Returns once a leader of `min_era` or later has committed an exclusion that it proposed during this
+    /// call, with the latency of that commit. Refused requests are repeated for `timeout`. Fails once
+    /// `caller` has disconnected.
     fn request_exclusion(
         &self,
         caller: &Caller,
+        min_era: Era,
         timeout: Duration,
         commit_timeout: Duration,
     ) -> anyhow::Result<Duration> {
@@ -128,7 +144,8 @@ impl ManagedServer {
             caller.wait_for_confirmation()?;
             let leader = self.context.find_serving_leader(self.replica.shard)?;
             let mut leader = leader.context("its shard has no serving leader")?;
-            let index = self.replica.index;
+            let (index, era) = (self.replica.index, leader.frontier.term.era());
+            ensure!(era >= min_era, "it is of era {min_era}, and its shard's leader of era {era}");
             // The leader notices a failure later, and an exclusion beside one stops the shard.
             let mut absent = leader.membership.voters.difference(&leader.followers);
             if let Some(voter) = absent.find(|voter| ![index, leader.replica.index].contains(voter))
@@ -176,7 +193,7 @@ impl Machine {
     }
 
     /// Deletes the disks of this machine's removed members, as far as the serving leaders of their
-    /// shards confirm the removals. Returns whether a disk awaits that confirmation.
+    /// shards confirm the removals and have passed the ends of their logs. Returns whether a disk awaits that.
     pub(super) fn delete_removed_disks(&self) -> anyhow::Result<bool> {
         let state = self.context.get_state();
         let placed = state.machines[self.context.machine_index].replicas.iter().copied();
@@ -185,14 +202,21 @@ impl Machine {
             .filter(|&replica| self.context.is_disk_deletable(replica));
         let confirmations = run_in_parallel(removed, |replica| {
             let leader = self.context.find_serving_leader(replica.shard)?;
-            let is_confirmed =
-                leader.is_some_and(|leader| leader.membership.is_removed(replica.index));
-            if is_confirmed {
+            let Some(leader) = leader.filter(|leader| leader.membership.is_removed(replica.index))
+            else {
+                return Ok(false);
+            };
+            {
                 let _guard = self.change_lock.lock();
                 self.close_unplaced_servers()?;
+            }
+            let is_obsolete = leader.frontier >= self.context.find_required_frontier(replica);
+            let _guard = self.change_lock.lock();
+            // A later era may have reinstated the member meanwhile.
+            if is_obsolete && self.context.get_state().topology.is_removed(replica) {
                 self.delete_removed_disk(replica)?;
             }
-            Ok(is_confirmed)
+            Ok(is_obsolete)
         })?;
         Ok(confirmations.contains(&false))
     }

@@ -177,7 +177,7 @@ impl Machine {
                 call.answer_with(|call| self.continue_restore(call.shard, call.chunk))
             }
             WorkRequest::ReadLogEnd(call) => {
-                call.answer_with(|call| self.read_log_end(call.replica))
+                call.answer_with(|call| self.context.read_log_end(call.replica))
             }
             WorkRequest::ReadDiskChunk(call) => {
                 call.answer_with(|call| self.read_disk_chunk(call.replica, call.offset))

@@ -1,13 +1,11 @@
 //! The agent's side of [`Deployment::commit_change`](crate::Deployment::commit_change).
 
-use std::hash::{BuildHasher, RandomState};
-
-use flushline_control::register::{Acceptor, ParticipantId, RegisterReply, RegisterRequest};
+use flushline_control::register::{Acceptor, RegisterReply, RegisterRequest};
 use flushline_transport::ClusterDirectory;
 
 use super::{Machine, MachineContext};
 use crate::message::DeploymentId;
-use crate::register_file::StoredRegister;
+use crate::register_file::{StoredRegister, generate_blank_id};
 use crate::{ClusterState, state_files};
 
 /// Like [`state_files::load_state`], with the decisions that only the register could store.
@@ -34,8 +32,8 @@ pub(super) fn open_register(context: &MachineContext) -> StoredRegister {
     let stored = load_register(directory, *deployment);
     stored.filter(|stored| stored.machine_index == *machine_index).unwrap_or_else(|| {
         let is_upgraded = !directory.path().join(crate::register_file::REGISTER_FILE).exists()
-            && matches!(state_files::load_state(directory), Ok(Some(state)) if state.revision.is_initial());
-        let blank_id = (!is_upgraded).then(|| ParticipantId::new(RandomState::new().hash_one(())));
+            && state_files::is_older_than_register(directory);
+        let blank_id = (!is_upgraded).then(generate_blank_id);
         let acceptor = Acceptor::new(blank_id);
         StoredRegister { deployment: *deployment, machine_index: *machine_index, acceptor }
     })

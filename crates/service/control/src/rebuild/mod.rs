@@ -11,6 +11,7 @@
 //!
 //! All progress is in the shard's log and the cluster state, so any agent can continue a rebuild.
 
+mod eras;
 mod plan;
 mod witness_plan;
 mod witnesses;
@@ -20,9 +21,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, MembershipChange, ReplicaId, ReplicaIndex, ShardId, Timestamp,
+    AdminReply, AdminRequest, Era, MembershipChange, ReplicaId, ReplicaIndex, ShardId, Timestamp,
 };
 
+use self::eras::EraFilter;
 pub use self::plan::{Capacity, RebuildBlocker};
 use self::plan::{
     RebuildStep, check_silent_machines, get_member_silence, plan_step, select_machine,
@@ -89,6 +91,9 @@ enum Activity {
 pub struct Rebuilder {
     /// At most one step runs at a time, because each outdates the statuses.
     activity: Option<Activity>,
+    /// The shard of `activity`, and its era in the map at the start.
+    activity_era: (ShardId, Era),
+    era_filter: EraFilter,
     /// The step that each shard needs, and when to attempt it.
     pending_steps: BTreeMap<ShardId, (RebuildStep, Timestamp)>,
     /// The rebuilds that were cancelled since each shard last needed none.
@@ -99,8 +104,7 @@ pub struct Rebuilder {
 
 impl Rebuilder {
     pub fn advance(&mut self, context: &mut Context, statuses: &LocalStatuses) {
-        let mut leaders = statuses.clone();
-        leaders.retain(|_, status| status.is_serving);
+        let leaders = self.era_filter.select_leaders(context, statuses);
         self.plan_steps(context, &leaders);
         if context.config.places_witnesses {
             self.witnesses.plan_steps(context, &leaders);
@@ -117,6 +121,8 @@ impl Rebuilder {
     }
 
     pub fn handle_reply(&mut self, context: &mut Context, reply: Option<ControlReply>) {
+        let (shard, era) = self.activity_era;
+        let reply = reply.filter(|_| context.state.topology.get_era(shard) == era);
         match self.activity.take().zip(reply) {
             Some((Activity::Cancelling(shard), ControlReply::Admin(AdminReply::Done))) => {
                 tracing::info!(%shard, "rebuild cancelled");
@@ -186,13 +192,15 @@ impl Rebuilder {
             let steps = rebuild.into_iter().chain(witness_time.map(|time| (time, None)));
             steps.map(move |(time, step)| (time, leader, step))
         });
-        match steps.filter(|(time, ..)| *time <= context.now).min_by_key(|(time, ..)| *time) {
-            Some((_, leader, Some(step))) => self.start_step(context, leaders, leader, step),
-            Some((_, leader, None)) => {
+        let due_steps = steps.filter(|(time, ..)| *time <= context.now);
+        let Some((_, leader, step)) = due_steps.min_by_key(|(time, ..)| *time) else { return };
+        self.activity_era = (leader.shard, context.state.topology.get_era(leader.shard));
+        match step {
+            Some(step) => self.start_step(context, leaders, leader, step),
+            None => {
                 let attempt = self.witnesses.start_attempt(context, leader);
                 self.activity = Some(Activity::ChangingWitnesses(attempt));
             }
-            None => {}
         }
     }
 

@@ -137,7 +137,7 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
             };
         return is_obsolete.then_some(RebuildStep::Cancel { learner });
     }
-    // A removal in the map is final, so the log must repeat the changes that it has lost.
+    // The map keeps its removals in a new era, so the log must repeat the changes that it has lost.
     if let Some(learner) = membership.next_index()
         && state.topology.list_changes(shard).iter().any(|(id, _)| id.index >= learner)
     {

@@ -35,7 +35,7 @@ pub fn plan_witness_step(
     let to_member = |index| ReplicaId { shard, index };
     let get_silence = |index| get_member_silence(log, index);
     let next_index = membership.next_witness_index();
-    // A removal in the map is final, so the log must repeat the changes that it has lost.
+    // The map keeps its removals in a new era, so the log must repeat the changes that it has lost.
     let mut records = map.list_all_shard_records(shard).filter(|(_, it)| !it.kind.is_replica());
     let is_readmitting = records.any(|(witness, _)| Some(witness.index) <= next_index);
     let mut witnesses = Vec::new();

@@ -33,6 +33,11 @@ impl<Value: RegisterValue> Acceptor<Value> {
         self.blank_id
     }
 
+    /// For a stored acceptor that may be an older copy, and so may lack promises and accepted values.
+    pub fn mark_blank(&mut self, blank_id: ParticipantId) {
+        self.blank_id = Some(blank_id);
+    }
+
     /// `value` must be chosen, and may be outdated.
     pub fn learn_value(&mut self, value: &Value) {
         let chosen = self.chosen.get_or_insert_with(|| value.clone());

@@ -4,12 +4,12 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use bytes::Bytes;
 use flushline_device::{BlockDevice, FileDevice, IoCommand};
 use flushline_protocol::{LogPosition, ReplicaId};
+use flushline_store::StoreConfig;
 use flushline_store::upgrade::{inspect_disk, reassign_disk};
-use flushline_store::{StoreConfig, StoreError};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
@@ -26,25 +26,6 @@ impl Machine {
         let has_disk =
             |replica| read_identity(&self.context.directory.disk_path(replica)).is_some();
         placed.filter(|&replica| state.topology.is_removed(replica) && has_disk(replica)).collect()
-    }
-
-    /// Returns `None` for a blank disk. Fails for a missing one, whose volume may not be mounted.
-    pub(in crate::service) fn read_log_end(
-        &self,
-        replica: ReplicaId,
-    ) -> anyhow::Result<Option<LogPosition>> {
-        let path = self.context.directory.disk_path(replica);
-        let mut device = FileDevice::open_read_only(&path)?;
-        let store =
-            StoreConfig { capacity_bytes: device.capacity_bytes(), ..self.context.config.store };
-        let summary = match inspect_disk(&mut device, store) {
-            Err(StoreError::Unformatted) => return Ok(None),
-            result => result.with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let own = self.context.get_disk_identity(replica)?;
-        let is_own = read_identity(&path).is_some_and(|found| own.may_use(found));
-        ensure!(is_own, "{} does not belong to {replica}", path.display());
-        Ok(Some(summary.last))
     }
 
     /// Returns the first chunk at or after `offset` that is not in a hole.
@@ -111,7 +92,7 @@ impl Machine {
             slot.kill_process()?;
             // The monitor starts the server again if a step below fails.
             slot.set_state(crate::ServerState::Exited);
-            let own_end = self.read_log_end(replica)?.unwrap_or_default();
+            let own_end = self.context.read_log_end(replica)?.unwrap_or_default();
             ensure!(own_end == LogPosition::default(), "{replica} has flushed {own_end} meanwhile");
             rename_to_orphan(&server.disk_path())?;
             fs::rename(copy_path, server.disk_path())?;

@@ -1,0 +1,16 @@
+# LOSS-89: `add-machine` after a restore from a copy brings back the abandoned history
+
+**Found by** an independent tester of the operator's commands.
+
+**Symptom.** A shard had moved to new machines since a copy was made. After the restore of that copy, the operator added one of them again. All restored
+replicas stopped, the abandoned history served, and the restored disks were deleted.
+
+**Cause.** An agent merged its stored state whenever that had its new index. The restored cluster gives out the same indexes again, to machines with new ids.
+
+**Fix.** A machine that is not active yet discards a stored state that has another id at its index, and commands ignore such a state of an idle agent, as after a killed
+`add-machine`. An active machine still merges it, because there the command's directory is the outdated one. The eras of [LOSS-88](LOSS-88-returning-machines-undo-resume.md)
+protect the members and disks on every other path by which that state could return.
+
+**Test.** `tests/reproducers/operator/add-machine-undoes-restore-from-copy.py`.
+
+**Cost.** None.
