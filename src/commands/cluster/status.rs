@@ -86,9 +86,11 @@ fn describe_unavailable_shard(ShardReport { shard, replicas, .. }: &ShardReport)
     if 2 * replicas.iter().filter(lacks_data).count() > replicas.len() {
         text += ", and most of its disks are blank, old, damaged or foreign (see `cluster resume`)";
     } else if 2 * replicas.iter().filter(|replica| replica.role.is_some()).count() > replicas.len()
-        && replicas
-            .iter()
-            .all(|replica| replica.rollback.is_none() && replica.awaited_shards.is_empty())
+        && replicas.iter().all(|replica| {
+            replica.rollback.is_none()
+                && replica.awaited_shards.is_empty()
+                && replica.unchecked_witnesses.is_empty()
+        })
     {
         text += ", although most of its members run (if that lasts, see `cluster resume`)";
     }
@@ -207,6 +209,21 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
              nothing is missing (see `cluster accept-rollback`)",
             shards.collect::<Vec<_>>().join(" and ")
         ));
+    }
+    if !replica.unchecked_witnesses.is_empty() && replica.rollback.is_none() {
+        let witnesses = replica.unchecked_witnesses.iter().map(|&index| ReplicaId { index, ..id });
+        let names = Vec::from_iter(witnesses.map(|witness| witness.to_string())).join(" and ");
+        details.push(if replica.is_serving {
+            format!(
+                "has not heard {names} since the shard restarted, and so might miss a rollback; if a \
+                 machine is lost, see `cluster remove-machine`"
+            )
+        } else {
+            format!(
+                "may run on an older copy of the shard's disks, and waits for {names} to confirm \
+                 that nothing is missing (see `cluster accept-rollback`)"
+            )
+        });
     }
     details.extend(replica.rollback.iter().map(ToString::to_string));
     if replica.is_unfit_to_lead {

@@ -1,5 +1,4 @@
 # Bug: LOSS-90
-# Expected failure: the witness votes again, and the shard serves
 # Seconds: 25
 # Cores: 0.5
 """A witness that starts after the replicas must still reveal that their disk files are older copies.
@@ -9,8 +8,6 @@ After a power loss of the site, its machine starts 2 s after the others. No clie
 
 Expected: once the witness answers, the shard refuses all requests and `cluster status` reports the rollback, as it does
 if the witness starts first. A shard that waits for its witness is right too.
-With the bug: the leader begins an era without the witness, and then ignores its frontier, which is of the earlier era. The
-shard keeps serving without the files, nobody has accepted that loss, and the era fences the current disks.
 With --control the machine of the witness starts first.
 """
 

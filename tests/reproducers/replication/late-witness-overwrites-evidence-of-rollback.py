@@ -1,5 +1,4 @@
 # Bug: LOSS-90
-# Expected failure: the witness votes again, and the shard serves
 # Seconds: 25
 # Cores: 0.5
 """A witness that starts after the replicas must still reveal the rollback of their filesystems.
@@ -10,8 +9,6 @@ is a few KiB of log, so the log retains every LSN.
 
 Expected: once the witness answers, the shard refuses all requests and `cluster status` reports the rollback. A shard
 that serves nothing before that is right too.
-With the bug: the leader's first request has a frontier with a higher LSN, and the witness overwrites its own before it
-answers. The shard keeps serving without the files, and has granted their inode ids again.
 With --control the client creates only 5 files, so the leader's frontier stays below that of the witness.
 """
 

@@ -1,5 +1,4 @@
 # Bug: LOSS-90
-# Expected failure: the new witness runs, and the shard serves
 # Seconds: 30
 # Cores: 0.5
 """A witness that has moved since a copy was made must reveal that the replicas' disk files are that copy.
@@ -9,8 +8,6 @@ new witness records. The disk files of the three replicas are replaced by the co
 stopped or restored, so its witness could answer at once.
 
 Expected: the shard refuses all requests, and `cluster status` reports the rollback. Any other wait is right too.
-With the bug: the replicas ask only the witness that their old logs name. The shard begins an era and serves without
-the files, and nobody has accepted that loss.
 With --control the copy is made after the drain.
 """
 

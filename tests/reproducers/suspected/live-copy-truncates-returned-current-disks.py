@@ -1,6 +1,4 @@
 # Bug: LOSS-91
-# Expected failure: 0 of 50 saved files exist
-# Race: the first election on the copies must fail, so that they reach a later term than the current disks
 # Seconds: 15
 # Cores: 1
 """As LOSS-55, but the copy is taken while the idle shard runs, as a snapshot of its volumes would be.

@@ -1,5 +1,4 @@
 # Bug: LOSS-92
-# Expected failure: the saved file is lost
 # Seconds: 40
 # Cores: 1
 """As LOSS-60, but while the shard runs on its copies, one replica gets a blank disk and is rebuilt from a snapshot.

@@ -1,5 +1,4 @@
 # Bug: LOSS-91
-# Expected failure: 0 of 1 saved files exist
 # Seconds: 45
 # Cores: 1
 """A shard on older copies has reported its rollback and is restarted four times. Two replicas are then rebuilt from

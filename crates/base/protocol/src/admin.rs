@@ -236,23 +236,21 @@ pub struct LogStatus {
     pub latest_configuration: Box<Configuration>,
     /// Whether the disk matches its start record, or has since caught up with a shard that serves.
     pub is_disk_current: bool,
-    /// The last entry that clients can observe, or the base of the log if it retains no such entry.
-    /// Only a status with details has it.
+    /// The log has no later entry that clients can observe. Only a status with details has it.
     pub last_operation_position: LogPosition,
+    /// On a leader, the witnesses that may know of a rollback, and have not answered since the shard restarted.
+    pub unchecked_witnesses: Vec<ReplicaIndex>,
 }
 
 impl LogStatus {
-    /// Whether this disk is a copy that lacks operations of the current disk of `other`, and still has
-    /// the more advanced log, because it has taken part in elections since it was restored.
+    /// See [`crate::LogSummary::is_stale_copy_of`].
     pub fn is_stale_copy_of(&self, other: &Self) -> bool {
-        self.has_data
-            && !self.is_disk_current
-            && other.has_data
-            && other.is_disk_current
-            && self.last_operation_position < other.last_operation_position
-            && self.flushed_position > other.flushed_position
-            // A later era shows that an operator has selected the copy.
-            && self.flushed_position.term.era() == other.flushed_position.term.era()
+        let [own_summary, other_summary] = [self, other].map(|log| crate::LogSummary {
+            end: log.flushed_position,
+            last_operation: log.last_operation_position,
+            is_disk_current: log.is_disk_current,
+        });
+        self.has_data && other.has_data && own_summary.is_stale_copy_of(other_summary)
     }
 }
 

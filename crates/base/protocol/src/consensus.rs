@@ -203,6 +203,8 @@ pub struct Append {
     pub is_repairing: bool,
     /// The shard does not run on an older copy of its disks, or has begun an era since.
     pub is_history_current: bool,
+    /// Present if the leader's log may be that of an older copy: it has no operation after this position.
+    pub last_operation: Option<LogPosition>,
     /// Of the entries up to `previous`, until the receiver has acknowledged any.
     pub samples: Vec<EntrySample>,
     /// A member may lack the entries above this LSN. The receiver keeps them, in case it becomes the leader.
@@ -254,6 +256,36 @@ pub struct RestartResponse {
     pub samples: Vec<EntrySample>,
     /// From a witness: the committed entry that it has recorded. Otherwise 0:0.
     pub frontier: LogPosition,
+    /// The log has no operation after this position.
+    pub last_operation: LogPosition,
+}
+
+impl RestartResponse {
+    pub fn summarize_disk(&self) -> LogSummary {
+        let Self { position: end, last_operation, is_disk_current, .. } = *self;
+        LogSummary { end, last_operation, is_disk_current }
+    }
+}
+
+/// What orders an older copy and a current disk. An *operation* is an entry that clients can observe, and a
+/// copy gains none before it has begun an era.
+#[derive(Clone, Copy, Debug)]
+pub struct LogSummary {
+    pub end: LogPosition,
+    pub last_operation: LogPosition,
+    pub is_disk_current: bool,
+}
+
+impl LogSummary {
+    /// Whether this disk is a copy that lacks operations of `other`, and still has the more advanced log,
+    /// because it has taken part in elections since it was restored.
+    pub fn is_stale_copy_of(self, other: Self) -> bool {
+        !self.is_disk_current
+            && self.last_operation < other.last_operation
+            && self.end > other.end
+            // A later era shows that an operator has selected the copy.
+            && self.end.term.era() == other.end.term.era()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -275,6 +307,10 @@ pub struct SnapshotChunk {
     pub damaged_ranges: Vec<crate::KeyRange>,
     /// Of the entries up to `position`, which the receiver's log will lack.
     pub samples: Vec<EntrySample>,
+    /// The snapshot has no operation after this position.
+    pub last_operation: LogPosition,
+    /// False if the leader's log may be that of an older copy.
+    pub is_trusted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,14 +2,18 @@
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Append, ConsensusMessage, Lsn, Nonce, ReadRound, ReplicaIndex, Term, Timestamp,
+    Append, ConsensusMessage, LogPosition, Lsn, Nonce, ReadRound, ReplicaIndex, SnapshotChunk,
+    Term, Timestamp,
 };
+use flushline_store::StoreError;
 
 use crate::context::Context;
 use crate::lineage::Lineage;
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
+use crate::operations::may_lose_operation;
 use crate::payload::has_label;
 use crate::raft::AppendOutcome;
+use crate::restore_evidence::RestoreEvidence;
 use crate::snapshot::SnapshotReceiver;
 
 pub struct Follower {
@@ -28,6 +32,7 @@ pub struct Follower {
     leader_frontier: Lsn,
     /// Present from the installation of a snapshot until the leader's backlog is flushed here.
     catch_up_round: Option<CatchUpRound>,
+    has_reported_stale_leader: bool,
 }
 
 /// Under load the leader's frontier keeps moving. So a follower has caught up once a round no longer
@@ -55,6 +60,7 @@ impl Follower {
             last_append_time: None,
             leader_frontier: Lsn(0),
             catch_up_round: None,
+            has_reported_stale_leader: false,
         }
     }
 
@@ -62,6 +68,34 @@ impl Follower {
     /// archive may hold. Another leader would have to send another snapshot.
     pub fn is_catching_up(&self) -> bool {
         self.catch_up_round.is_some()
+    }
+
+    /// Whether the leader is to be ignored, so that no local operation is lost. The arguments are those of
+    /// [`may_lose_operation`].
+    fn is_leader_stale(
+        &mut self,
+        context: &Context,
+        operation: LogPosition,
+        position: LogPosition,
+    ) -> bool {
+        let is_stale = self.matched == Lsn(0) && may_lose_operation(context, operation, position);
+        if is_stale && !std::mem::replace(&mut self.has_reported_stale_leader, true) {
+            tracing::warn!(leader = %self.leader, "this disk has an operation after {operation}, which the leader's may lack; see `cluster status`");
+        }
+        is_stale
+    }
+
+    /// Fails if the snapshot does not fit beside the current tree.
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        chunk: SnapshotChunk,
+    ) -> Result<(), StoreError> {
+        if !chunk.is_trusted && self.is_leader_stale(context, chunk.last_operation, chunk.position)
+        {
+            return Ok(());
+        }
+        self.snapshot.handle_chunk(context, chunk, &mut self.lineage)
     }
 
     pub fn handle_append(&mut self, context: &mut Context, append: Append) {
@@ -83,6 +117,16 @@ impl Follower {
         if self.lineage == Lineage::Diverged && context.applied_era() == term.era() {
             return;
         }
+        // A rejection discards nothing, and leads to an append that log matching can decide.
+        let is_rejected = previous.lsn > context.raft.committed_lsn()
+            && !context.raft.store().log().contains(previous);
+        if let Some(operation) = append.last_operation
+            && !is_rejected
+            && self.is_leader_stale(context, operation, previous)
+        {
+            return;
+        }
+        let is_trusted = append.last_operation.is_none();
         let min_lsn = if append.is_repairing { Lsn(0) } else { append.frontier };
         if !context.has_data || !self.lineage.can_match_at(context, previous, min_lsn) {
             let is_final = !context.has_data || append.is_repairing;
@@ -91,7 +135,13 @@ impl Follower {
         }
         match context.raft.handle_append(append) {
             AppendOutcome::Matched(lsn) => {
-                context.restore_evidence.is_history_current |= is_history_current;
+                if is_history_current {
+                    let is_complete = lsn == context.raft.last_position().lsn;
+                    context.restore_evidence.is_history_current = true;
+                    context.restore_evidence.is_log_verified |= is_trusted && is_complete;
+                } else {
+                    RestoreEvidence::leave_current_history(context);
+                }
                 (self.matched, self.lineage) = (self.matched.max(lsn), Lineage::Shared)
             }
             AppendOutcome::Rejected { hint } => context.send_message(

@@ -17,6 +17,7 @@ mod log_samples;
 mod member;
 mod membership;
 mod node;
+mod operations;
 mod output;
 mod payload;
 mod position;

@@ -27,7 +27,7 @@ pub struct Member {
 impl Member {
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
         context.restore_evidence.is_history_current |=
-            query.has_current_disk_in_every_quorum(context);
+            query.has_current_disk_in_every_quorum(context) && !query.has_stale_copy(context);
         context.restore_evidence.restart_era = query.find_latest_era(context);
         Self { election: Election::new(context, query), leader: None, follower: None }
     }
@@ -86,7 +86,7 @@ impl Member {
             }
             ConsensusMessage::SnapshotChunk(chunk) => {
                 if let Some(follower) = self.follow_leader(context, from, chunk.term) {
-                    follower.snapshot.handle_chunk(context, chunk, &mut follower.lineage)?;
+                    follower.handle_chunk(context, chunk)?;
                 }
             }
             ConsensusMessage::TimeoutNow { term } => {
@@ -176,6 +176,9 @@ impl Member {
         if !is_leader {
             self.stop_leading(context);
         } else if self.leader.is_none() {
+            if !context.restore_evidence.is_history_current {
+                RestoreEvidence::leave_current_history(context);
+            }
             let leader = self.leader.insert(Leader::new(context));
             if let Some(membership) = self.election.forced_membership.take() {
                 tracing::warn!(%membership, "a forced start includes the excluded members");

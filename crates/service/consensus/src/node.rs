@@ -11,16 +11,18 @@ use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, CpuPressure, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus,
-    Lsn, MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
+    Configuration, ConsensusMessage, CpuPressure, Era, IntegrityMessage, Invalidation, LogPosition,
+    LogStatus, Lsn, MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term,
+    Timestamp,
 };
 use flushline_store::{CacheMiss, Store, StoreError, WriteBatchBuilder};
 
 use crate::context::Context;
 use crate::health::{HandoverReason, Health};
 use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
-use crate::leader::{Leader, ProposalPriority};
+use crate::leader::{Leader, ProposalPriority, send_record_request};
 use crate::member::Member;
+use crate::operations::find_last_operation;
 use crate::payload::{encode_invalidation, split_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
@@ -426,6 +428,31 @@ impl Node {
         self.state.as_leader().and_then(|_| RestoreEvidence::find_lost_entries(&self.context))
     }
 
+    /// The shard lacks saved entries of its era. Until a later one, its disks count as older copies.
+    pub fn report_rollback(&mut self) {
+        RestoreEvidence::leave_current_history(&mut self.context);
+    }
+
+    /// The last one in the log.
+    pub fn configuration(&self) -> &Configuration {
+        self.context.configuration()
+    }
+
+    /// Returns the frontier that `witness` has named, or `None` if it has not answered this process.
+    pub fn get_witnessed_frontier(&self, witness: ReplicaIndex) -> Option<LogPosition> {
+        self.context.restore_evidence.get_witnessed_frontier(witness)
+    }
+
+    /// Asks `witness`, which need not be a member, for its frontier. Requires `is_serving`.
+    pub fn query_witness(&mut self, witness: ReplicaIndex) {
+        send_record_request(&mut self.context, witness, Lsn(0));
+    }
+
+    /// This leader sends its frontier only to `witnesses`. Any other may have one that shows a rollback.
+    pub fn set_checked_witnesses(&mut self, witnesses: Vec<ReplicaIndex>) {
+        self.context.restore_evidence.checked_witnesses = (self.term(), witnesses);
+    }
+
     pub fn store(&self) -> &Store {
         self.context.raft.store()
     }
@@ -459,15 +486,10 @@ impl Node {
         })
     }
 
-    /// Returns the last entry whose label satisfies `predicate`, or else the base of the log.
-    pub fn find_last_entry(&self, predicate: impl Fn(&[u8]) -> bool) -> LogPosition {
-        let Some(log) = self.is_store_open().then(|| self.store().log()) else {
-            return LogPosition::default();
-        };
-        let is_match = |payload| split_payload(payload).is_some_and(|(label, _)| predicate(label));
-        let mut ranges = log.iter_ranges_from(Lsn(0)).rev();
-        let last = ranges.find_map(|range| range.iter().filter(|(_, it)| is_match(it)).last());
-        last.map_or(log.base_position(), |(position, _)| position)
+    /// The log has no entry after the result that clients can observe.
+    pub fn find_last_operation(&self) -> LogPosition {
+        let last = self.has_data().then(|| self.context.raft.last_position().lsn);
+        last.map(|last| find_last_operation(&self.context, last)).unwrap_or_default()
     }
 
     pub fn get_status(&self) -> LogStatus {
@@ -512,6 +534,7 @@ impl Node {
             latest_configuration: Box::new(self.context.configuration().clone()),
             is_disk_current: self.context.restore_evidence.is_disk_current,
             last_operation_position: LogPosition::default(),
+            unchecked_witnesses: Vec::new(),
             followers: self
                 .state
                 .as_leader()

@@ -65,6 +65,7 @@ pub enum NodeOutput {
     /// The second entry of a membership change is applied.
     MembershipChanged,
     /// The driver stores the id durably outside the disk, before it acts on any later output.
+    /// The default id matches no disk.
     RecordStart(StartId),
     /// The last output. The process must exit.
     Fatal(NodeError),

@@ -18,12 +18,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, Era, LogPosition, Membership, Nonce, ReplicaIndex, RestartResponse, Term,
-    Timestamp, VoteRequest,
+    ConsensusMessage, Era, LogPosition, LogSummary, Membership, Nonce, ReplicaIndex,
+    RestartResponse, Term, Timestamp, VoteRequest,
 };
 
 use crate::context::{Context, ErasedState};
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
+use crate::operations::find_last_operation;
 
 /// Collects the peers' answers to the query of one restart.
 #[derive(Default)]
@@ -257,6 +258,19 @@ impl RestartQuery {
         self.iter_memberships().all(|membership @ Membership { voters, .. }| {
             voters.iter().filter(is_current).count() + membership.quorum_size() > voters.len()
         })
+    }
+
+    /// Whether the local disk or a reported one could win an election although it lacks operations of another.
+    pub fn has_stale_copy(&self, context: &Context) -> bool {
+        let end = context.raft.last_position();
+        let own = LogSummary {
+            end,
+            last_operation: find_last_operation(context, end.lsn),
+            is_disk_current: context.restore_evidence.is_disk_current,
+        };
+        let peers = self.iter_voter_responses().map(|(_, response)| response.summarize_disk());
+        let disks = Vec::from_iter(peers.chain([own]));
+        disks.iter().any(|disk| disks.iter().any(|&other| disk.is_stale_copy_of(other)))
     }
 
     /// Of the local log and the reported ones.
@@ -511,6 +525,7 @@ mod tests {
                 acknowledged: None,
                 samples: Vec::new(),
                 frontier: last,
+                last_operation: last,
             };
             query.responses.insert(ReplicaIndex(index), response);
         }

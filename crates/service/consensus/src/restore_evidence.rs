@@ -5,21 +5,33 @@
 //! a current disk, because the restart rule then elects a log with every saved entry. Any other history
 //! may lack saved entries and reuse their terms. It becomes current by a new era, which fences those.
 //!
+//! Until then it must not displace the current disks, whatever terms it reaches. A disk that takes its
+//! entries stops being current. Its leaders are not *trusted*, nor is one whose own disk may be a copy, and
+//! a follower that has a later [operation](crate::operations) than such a leader ignores it.
+//!
 //! A rollback of whole filesystems includes the start records. A witness that was not rolled back reveals it:
 //! it names a committed entry that the leader lacks.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use flushline_protocol::{ConsensusMessage, Era, LogPosition, Lsn, ReplicaIndex, RestartResponse};
+use flushline_protocol::{
+    ConsensusMessage, Era, LogPosition, Lsn, ReplicaIndex, RestartResponse, Term,
+};
+use flushline_store::StartId;
 
 use crate::NodeOutput;
 use crate::context::Context;
+use crate::operations::record_last_operation;
 
 #[derive(Default)]
 pub struct RestoreEvidence {
     pub is_disk_current: bool,
     pub is_history_current: bool,
+    /// The whole log has matched that of a trusted leader.
+    pub is_log_verified: bool,
+    /// The applied era when this replica last took part in a history that was not current.
+    unfenced_era: Option<Era>,
     /// The latest era of any log that the restart rule has compared.
     pub restart_era: Era,
     /// The latest era that this replica began, or in which a forced replica elected it. Any other era may
@@ -27,14 +39,17 @@ pub struct RestoreEvidence {
     pub fencing_era: Era,
     /// The end of the log when it reached the floor in a current history.
     catch_up_lsn: Option<Lsn>,
-    /// The last committed entry that each witness has named.
+    /// The last committed entry that each witness has named, or 0:0 if it has answered without one.
     witnessed_frontiers: BTreeMap<ReplicaIndex, LogPosition>,
+    /// See [`crate::Node::set_checked_witnesses`]. It holds in one term.
+    pub checked_witnesses: (Term, Vec<ReplicaIndex>),
 }
 
 impl RestoreEvidence {
     /// Must precede every message and every change of the opened disk.
     pub fn handle_store_opened(context: &mut Context) {
         context.restore_evidence.is_disk_current = false;
+        context.restore_evidence.is_log_verified = false;
         context.restore_evidence.catch_up_lsn = None;
         if context.has_data && context.raft.store().is_disk_current() {
             Self::record_start(context);
@@ -50,13 +65,17 @@ impl RestoreEvidence {
         if evidence.is_disk_current && evidence.is_history_current {
             return;
         }
+        if context.has_data {
+            record_last_operation(context);
+        }
         let (era, forced_era) = (context.applied_era(), context.forced_era);
         // A copy with the latest term is its own floor. Only a commit shows that the current disks follow it.
         let has_joined_commit = context.raft.leader().is_some()
             && context.raft.store().applied_position().term == context.raft.term();
         let evidence = &mut context.restore_evidence;
-        evidence.is_history_current |= era > evidence.restart_era && era == evidence.fencing_era
-            || forced_era > Era(0) && era >= forced_era;
+        evidence.is_history_current |= Some(era) > evidence.unfenced_era
+            && (era > evidence.restart_era && era == evidence.fencing_era
+                || forced_era > Era(0) && era >= forced_era);
         if evidence.is_history_current
             && !evidence.is_disk_current
             && has_reached_floor
@@ -71,12 +90,33 @@ impl RestoreEvidence {
         }
     }
 
+    pub fn is_trusted(&self) -> bool {
+        self.is_history_current && (self.is_disk_current || self.is_log_verified)
+    }
+
+    /// Must precede the write of an entry of a history that is not current.
+    pub fn leave_current_history(context: &mut Context) {
+        let era = context.applied_era();
+        let evidence = &mut context.restore_evidence;
+        (evidence.is_history_current, evidence.is_log_verified) = (false, false);
+        (evidence.unfenced_era, evidence.catch_up_lsn) = (Some(era), None);
+        if std::mem::take(&mut evidence.is_disk_current) {
+            context.outputs.push_back(NodeOutput::RecordStart(StartId::default()));
+        }
+    }
+
+    pub fn get_witnessed_frontier(&self, witness: ReplicaIndex) -> Option<LogPosition> {
+        self.witnessed_frontiers.get(&witness).copied()
+    }
+
     pub fn observe_message(&mut self, from: ReplicaIndex, message: &ConsensusMessage) {
         if let ConsensusMessage::RecordResponse { frontier, .. }
         | ConsensusMessage::RestartResponse(RestartResponse { frontier, .. }) = *message
-            && frontier.lsn > Lsn(0)
         {
-            self.witnessed_frontiers.insert(from, frontier);
+            let known = self.witnessed_frontiers.entry(from).or_default();
+            if frontier.lsn > Lsn(0) {
+                *known = frontier;
+            }
         }
     }
 
@@ -84,6 +124,7 @@ impl RestoreEvidence {
     pub fn find_lost_entries(context: &Context) -> Option<RangeInclusive<Lsn>> {
         let (term, log) = (context.raft.term(), context.raft.store().log());
         let frontiers = context.restore_evidence.witnessed_frontiers.values();
+        let frontiers = frontiers.filter(|frontier| frontier.lsn > Lsn(0));
         let inherited = frontiers.filter(|it| it.term < term && it.term.era() == term.era());
         let lost = inherited.filter_map(|&frontier| match log.find_last_within(frontier) {
             Some(last) if last.lsn < frontier.lsn => Some(Lsn(last.lsn.0 + 1)..=frontier.lsn),
@@ -94,6 +135,16 @@ impl RestoreEvidence {
                 .then_some(frontier.lsn..=frontier.lsn),
         });
         lost.max_by_key(|lsns| *lsns.end())
+    }
+
+    /// Whether `witness` may get this leader's frontier, which replaces its own. The disks with lost entries
+    /// may return, and must then find no committed entry that they lack.
+    pub fn allows_frontier(context: &Context, witness: ReplicaIndex) -> bool {
+        let (term, witnesses) = &context.restore_evidence.checked_witnesses;
+        *term == context.raft.term()
+            && witnesses.contains(&witness)
+            && context.restore_evidence.is_history_current
+            && Self::find_lost_entries(context).is_none()
     }
 
     fn record_start(context: &mut Context) {

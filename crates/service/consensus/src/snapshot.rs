@@ -16,13 +16,15 @@ use flushline_protocol::{
     Configuration, ConsensusMessage, EntrySample, LogPosition, ReplicaIndex, SnapshotChunk,
     SnapshotProgress, Timestamp,
 };
-use flushline_store::{CacheMiss, ReadToken, Snapshot, Store, StoreError};
+use flushline_store::{CacheMiss, OperationBound, ReadToken, Snapshot, Store, StoreError};
 
 use crate::chunk_window::{ChunkWindow, MAX_WINDOW_CHUNKS};
 use crate::clock::Clock;
 use crate::context::Context;
 use crate::lineage::Lineage;
 use crate::log_samples::{DIVERGENCE_MESSAGE, has_conflict};
+use crate::operations::record_last_operation;
+use crate::restore_evidence::RestoreEvidence;
 
 const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 256 << 10);
 /// Sending this many chunks of copied tables takes about as long as a batch of requests.
@@ -68,6 +70,7 @@ pub struct SnapshotSender {
     pub is_preempted: bool,
     configuration: Configuration,
     samples: Vec<EntrySample>,
+    last_operation: LogPosition,
     transfer_number: u64,
     /// `None` after the last chunk was read.
     next_index: Option<u64>,
@@ -80,12 +83,13 @@ pub struct SnapshotSender {
 }
 
 impl SnapshotSender {
+    /// `snapshot` is of the applied state.
     pub fn new(
         snapshot: Snapshot,
         configuration: Configuration,
         samples: Vec<EntrySample>,
         transfer_number: u64,
-        context: &Context,
+        context: &mut Context,
         may_throttle: bool,
     ) -> Self {
         let start_time = context.now();
@@ -98,6 +102,7 @@ impl SnapshotSender {
             source: Source::Pinned(Box::new(snapshot)),
             configuration,
             samples,
+            last_operation: record_last_operation(context),
             transfer_number,
             next_index: Some(0),
             window: ChunkWindow::new(start_time, context.config.timeouts.election),
@@ -250,6 +255,8 @@ impl SnapshotSender {
             is_last: content.is_last,
             damaged_ranges: snapshot.list_damaged_ranges(),
             samples: self.samples.clone(),
+            last_operation: self.last_operation,
+            is_trusted: context.restore_evidence.is_trusted(),
         };
         self.unsent_bytes = self.unsent_bytes.saturating_sub(chunk.data.len() as u64);
         self.next_index = (!chunk.is_last).then_some(index + 1);
@@ -386,11 +393,16 @@ impl SnapshotReceiver {
                 context.raft.finish_install(install.position, *chunk.configuration);
                 let store = context.raft.store_mut();
                 store.set_base_samples(chunk.samples);
+                let (position, checked_lsn) = (chunk.last_operation, install.position.lsn);
+                store.set_operation_bound(OperationBound { position, checked_lsn });
                 chunk
                     .damaged_ranges
                     .into_iter()
                     .for_each(|range| store.report_missing_records(range));
                 (context.has_data, *lineage) = (true, Lineage::Shared);
+                if !chunk.is_trusted {
+                    RestoreEvidence::leave_current_history(context);
+                }
                 tracing::info!(%install.position, "installed the snapshot");
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;

@@ -50,6 +50,7 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         ConsensusMessage::SnapshotChunk(chunk) => {
             is_valid_term(chunk.term)
                 && is_valid_position(chunk.position, chunk.term)
+                && chunk.last_operation <= chunk.position
                 && is_valid_configuration(&chunk.configuration)
                 && chunk.configuration.position.lsn <= chunk.position.lsn
                 && chunk.samples.len() as u64 <= MAX_SAMPLE_COUNT

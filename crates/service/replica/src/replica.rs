@@ -269,10 +269,7 @@ impl Replica {
             ..ReplicaStatus::default()
         };
         if with_details {
-            status.log.last_operation_position = self.context.node.find_last_entry(|label| {
-                use flushline_protocol::EntryLabel::{self, IdsSkipped, Internal};
-                !matches!(EntryLabel::from_bytes(label), Internal | IdsSkipped(_))
-            });
+            status.log.last_operation_position = self.context.node.find_last_operation();
         }
         if status.is_frozen {
             let clients = gate.iter_fsync_clients().chain(self.deferred.iter_fsync_clients());

@@ -63,7 +63,7 @@ pub use identity::{
     BLANK_PREFIX_BYTES, DiskIdentity, ForeignContent, WITNESS_MAGIC, decode_sector, encode_sector,
     is_zeroed,
 };
-pub use log::{Log, MAX_SAMPLE_COUNT};
+pub use log::{Log, MAX_SAMPLE_COUNT, OperationBound};
 pub use lookup_batch::{BatchLookup, LookupBatch, LookupId};
 pub use merge_step::MergeStep;
 pub use reader::{ReadCounts, ReadJob, Reader, Undecided};

@@ -59,12 +59,21 @@ impl LogChange {
     }
 }
 
+/// The caller's statement that no entry after `position` and up to `checked_lsn` is an operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct OperationBound {
+    pub position: LogPosition,
+    pub checked_lsn: Lsn,
+}
+
 /// Consecutive entries and the hard state.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     base: LogPosition,
     /// Of the entries up to a checkpoint at or after `base`. They identify the history before `base`.
     pub(crate) base_samples: Vec<EntrySample>,
+    /// It outlasts the entries that it describes.
+    pub(crate) operation_bound: OperationBound,
     ranges: VecDeque<EntryRange>,
     /// For each entry, the sum of the payload hashes after `base` and up to it.
     digests: VecDeque<u64>,
@@ -83,6 +92,10 @@ impl Log {
 
     pub fn last_position(&self) -> LogPosition {
         self.ranges.back().map_or(self.base, EntryRange::last_position)
+    }
+
+    pub fn operation_bound(&self) -> OperationBound {
+        self.operation_bound
     }
 
     pub fn hard_state(&self) -> HardState {

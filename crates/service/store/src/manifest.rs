@@ -112,6 +112,9 @@ pub struct Manifest {
     /// See `Log::base_samples`. They are stored after the `FragmentMap`.
     #[serde(skip)]
     pub base_samples: Vec<EntrySample>,
+    /// Of the entries up to `checkpoint`. It is stored after `base_samples`.
+    #[serde(skip)]
+    pub operation_bound: crate::OperationBound,
 }
 
 /// Has only the serialized fields, whose meaning the golden files pin by this form.
@@ -141,16 +144,18 @@ impl Manifest {
             .filter(|extent| !extent.fragments.is_empty())
             .map(|extent| (extent.id, extent.fragments.clone()))
             .collect();
-        let mut data = postcard::to_stdvec(&(self, fragments, &self.base_samples))
-            .expect("writing to a vector cannot fail");
+        let mut data =
+            postcard::to_stdvec(&(self, fragments, &self.base_samples, self.operation_bound))
+                .expect("writing to a vector cannot fail");
         let id = allocator.generate_id();
         append_checksum(&mut data, 0, id);
         Ok((allocator.allocate_manifest(id, data.len())?, data))
     }
 
-    /// Returns the encoded size of the elements of `base_samples`.
+    /// Returns the encoded size of the elements of `base_samples`, and of `operation_bound`.
     pub fn count_sample_bytes(&self) -> u64 {
         let encodings = self.base_samples.iter().flat_map(postcard::to_stdvec);
+        let encodings = encodings.chain(postcard::to_stdvec(&self.operation_bound));
         encodings.map(|encoding| encoding.len() as u64).sum()
     }
 
@@ -158,11 +163,13 @@ impl Manifest {
         data.get(..extent.length as usize)
             .and_then(|data| verify_checksum(data, extent.id))
             .and_then(|content| {
-                postcard::from_bytes::<(Self, FragmentMap, _)>(&[content, &ABSENT_FIELDS].concat())
-                    .ok()
+                postcard::from_bytes::<(Self, FragmentMap, _, _)>(
+                    &[content, &ABSENT_FIELDS].concat(),
+                )
+                .ok()
             })
-            .and_then(|(manifest, fragments, base_samples)| {
-                Self { base_samples, ..manifest }.attach_fragments(fragments)
+            .and_then(|(manifest, fragments, base_samples, operation_bound)| {
+                Self { base_samples, operation_bound, ..manifest }.attach_fragments(fragments)
             })
             .filter(|manifest| {
                 let mut runs = manifest.runs.iter().rev().enumerate();

@@ -127,6 +127,7 @@ impl Recovery {
         let start = &manifest.log_start;
         let mut log = Log::new(start.base, start.hard_state);
         log.base_samples.clone_from(&manifest.base_samples);
+        log.operation_bound = manifest.operation_bound;
         *self = Self {
             stage: Stage::Log,
             owner: self.owner,

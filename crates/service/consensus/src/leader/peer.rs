@@ -8,6 +8,7 @@ use flushline_protocol::{
 
 use crate::context::Context;
 use crate::log_samples::sample_log;
+use crate::operations::find_last_operation;
 use crate::snapshot::SnapshotSender;
 
 /// A larger batch would save nothing.
@@ -127,6 +128,8 @@ impl Peer {
                 read_round,
                 is_repairing: context.raft.store().is_repairing(),
                 is_history_current: context.restore_evidence.is_history_current,
+                last_operation: (!context.restore_evidence.is_trusted())
+                    .then(|| find_last_operation(context, context.raft.last_position().lsn)),
                 samples: if is_matched {
                     Vec::new()
                 } else {

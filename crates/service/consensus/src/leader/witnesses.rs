@@ -238,10 +238,9 @@ pub fn send_record_request(context: &mut Context, witness: ReplicaIndex, lsn: Ls
     let term = context.raft.term();
     let to_position =
         |lsn| if lsn > Lsn(0) { LogPosition { term, lsn } } else { LogPosition::default() };
-    // The disks with the lost entries may return, and must then find no committed entry that they lack.
     let has_frontier = lsn > Lsn(0)
         && context.raft.store().log().get_term(context.raft.committed_lsn()) == Some(term)
-        && RestoreEvidence::find_lost_entries(context).is_none();
+        && RestoreEvidence::allows_frontier(context, witness);
     let request = RecordRequest {
         term,
         nonce: context.nonce,

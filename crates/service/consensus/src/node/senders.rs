@@ -7,6 +7,7 @@ use flushline_protocol::{
 
 use super::{Node, State};
 use crate::log_samples::sample_log;
+use crate::operations::record_last_operation;
 use crate::processes::find_process;
 use crate::restart::RestartQuery;
 
@@ -109,6 +110,9 @@ impl Node {
         if self.query_nonces.insert(from, nonce) != Some(nonce) {
             self.space_query.cancel();
         }
+        if self.has_data() {
+            record_last_operation(&mut self.context);
+        }
         let raft = &self.context.raft;
         let flushed =
             if self.is_store_open() { raft.store().flushed_state() } else { Default::default() };
@@ -126,6 +130,7 @@ impl Node {
             configuration: Box::new(raft.configurations().find_up_to(*raft.flushed_lsn()).clone()),
             acknowledged: self.state.as_leader().map(|leader| leader.get_discarded_lsn(from)),
             frontier: LogPosition::default(),
+            last_operation: self.find_last_operation(),
             samples: if self.has_data() {
                 sample_log(&self.context, flushed.last.lsn)
             } else {

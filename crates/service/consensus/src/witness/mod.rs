@@ -129,6 +129,7 @@ impl Witness {
                     acknowledged: None,
                     samples: Vec::new(),
                     frontier: self.durable.frontier,
+                    last_operation: LogPosition::default(),
                 };
                 context.send_message(from, ConsensusMessage::RestartResponse(response));
             }

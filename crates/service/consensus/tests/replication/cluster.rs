@@ -440,7 +440,11 @@ impl Cluster {
             NodeOutput::Applied(entries) => entries.iter().for_each(|(position, label)| {
                 self.oracle.check_applied(position, bytes::Bytes::copy_from_slice(label))
             }),
-            NodeOutput::StartedServing { term } => self.oracle.check_started_serving(term, index),
+            NodeOutput::StartedServing { term } => {
+                let witnesses = (0..=u8::MAX).map(ReplicaIndex).collect();
+                replica.node.as_mut().unwrap().set_checked_witnesses(witnesses);
+                self.oracle.check_started_serving(term, index)
+            }
             NodeOutput::StoppedServing => replica.reads.clear(),
             NodeOutput::ReadRoundConfirmed(confirmed) => {
                 for (_, is_deposed) in

@@ -66,6 +66,7 @@ impl MessageGenerator<'_> {
                 configuration,
                 acknowledged: Some(lsn),
                 frontier: position,
+                last_operation: position,
             }),
             9 => ConsensusMessage::SnapshotRequest { term, is_final: flag },
             10 => ConsensusMessage::SnapshotResponse {
@@ -79,6 +80,8 @@ impl MessageGenerator<'_> {
             },
             11 => ConsensusMessage::SnapshotChunk(SnapshotChunk {
                 damaged_ranges: Vec::new(),
+                last_operation: position,
+                is_trusted: flag,
                 samples: Vec::new(),
                 term,
                 transfer_number: number,
@@ -108,6 +111,7 @@ impl MessageGenerator<'_> {
                     read_round,
                     is_repairing: flag,
                     is_history_current: flag,
+                    last_operation: (!flag).then_some(position),
                     samples: Vec::new(),
                     retained_lsn: flag.then_some(lsn),
                 })

@@ -156,6 +156,12 @@ fn inject_faults(mut cluster: Cluster, has_witnesses: bool) -> Cluster {
             }
         }
     }
+    // A server begins this era by itself. Until then, a follower keeps its unsaved operations.
+    cluster.check_progress();
+    let (leader, now) = (cluster.wait_for_leader(), cluster.now);
+    if !cluster.get_node(leader).is_history_current() {
+        cluster.get_node(leader).start_era(now);
+    }
     cluster.check_convergence();
     cluster
 }

@@ -603,6 +603,7 @@ impl Leader {
         status.leases.waiter_count =
             lease_waits.flat_map(|wait| self.scheduler.iter_waiters(wait)).count() as u64;
         status.rollback = self.state.rollback_detector.saved_rollback;
+        status.log.unchecked_witnesses = self.state.rollback_detector.list_unchecked_witnesses();
         status.awaited_shards = self.state.rollback_detector.iter_awaited_shards().collect();
         status.is_serving &= self.state.rollback_detector.find_rollback().is_none();
         if with_details {

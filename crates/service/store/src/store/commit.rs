@@ -144,6 +144,11 @@ impl Store {
         self.configurations.drain(..covered_count.saturating_sub(1));
         let manifest = Manifest {
             base_samples: self.log.sample_entries(checkpoint.lsn),
+            // After a restart, the entries beyond the checkpoint can be replaced.
+            operation_bound: crate::OperationBound {
+                position: self.log.operation_bound.position.min(checkpoint),
+                checked_lsn: self.log.operation_bound.checked_lsn.min(checkpoint.lsn),
+            },
             log_start,
             checkpoint,
             runs: self.tree.runs.clone(),

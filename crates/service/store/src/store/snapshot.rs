@@ -490,4 +490,9 @@ impl Store {
     pub fn set_base_samples(&mut self, samples: Vec<EntrySample>) {
         self.log.base_samples = samples;
     }
+
+    /// `bound` must describe only applied entries. The next checkpoint or snapshot stores it.
+    pub fn set_operation_bound(&mut self, bound: crate::OperationBound) {
+        self.log.operation_bound = bound;
+    }
 }

@@ -1,5 +1,6 @@
 //! Bounded models of the rules in `docs/spec/replication.md`.
 
+mod copies;
 mod eras;
 mod membership;
 mod register;

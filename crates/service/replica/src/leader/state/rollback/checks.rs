@@ -9,13 +9,14 @@ use flushline_protocol::{
 };
 use serde::de::DeserializeOwned;
 
+use super::witnesses::{WitnessChecks, build_witness_key, write_bounds};
 use super::{
     CHECK_TIMEOUT, GRANT_TIMEOUT, MAX_UNKNOWN_GRANTS, PeerCheck, RollbackDetector, build_key,
 };
 use crate::context::ReplicaContext;
 use crate::gate::{Dependency, Message};
 use crate::leader::exchanges::{Exchange, Exchanges};
-use crate::leader::executed_records::scan_prefix;
+use crate::leader::executed_records::{read_record, scan_prefix};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::tasks::Task;
 use crate::leader::state::ExecutedState;
@@ -38,16 +39,35 @@ impl PeerChecker<'_> {
         self.check_witnesses()
     }
 
-    /// Stores a failed check, under the shard's own id, once a witness has shown a rollback.
+    /// Ends the checks of the witnesses that have answered. Stores a failed check, under the shard's own id,
+    /// once one has shown a rollback.
     pub fn check_witnesses(&mut self) -> TaskResult {
-        let shard = self.context.config.shard;
-        if self.state.rollback_detector.is_checked(shard)
-            && let Some(lsns) = self.context.node.find_lost_entries()
-        {
-            let (restart_lsn, known_lsn) = lsns.into_inner();
-            self.store_result(shard, Some(Rollback { peer: shard, known_lsn, restart_lsn }))?;
+        if !self.context.node.is_serving() {
+            return Ok(());
         }
-        Ok(())
+        let (shard, detector) = (self.context.config.shard, &self.state.rollback_detector);
+        // A deposed leader may find a rollback that is not real, and a forced start has accepted its own.
+        if detector.saved_rollback.is_some()
+            && !detector.is_rollback_accepted(self.context)
+            && detector.has_unfenced_rollback(self.context)
+        {
+            self.context.node.report_rollback();
+        }
+        let bounds = detector.witnesses.compute_bounds(self.context, false);
+        if bounds != detector.witnesses.bounds {
+            let mut draft = self.state.draft_entry(self.context, &[])?;
+            write_bounds(&mut draft, &bounds);
+            let change_lsn =
+                self.state.append_entry(self.context, &EntryLabel::Internal, draft).lsn;
+            let witnesses = &mut self.state.rollback_detector.witnesses;
+            (witnesses.bounds, witnesses.change_lsn) = (bounds, change_lsn);
+        }
+        let detector = &mut self.state.rollback_detector;
+        detector.witnesses.update_node(self.context);
+        match detector.witnesses.find_rollback(self.context) {
+            rollback @ Some(_) if detector.is_checked(shard) => self.store_result(shard, rollback),
+            _ => Ok(()),
+        }
     }
 
     /// Loads the stored checks, adds one for each peer after a restart of the shard or in a new era, and asks.
@@ -58,8 +78,19 @@ impl PeerChecker<'_> {
         let is_new_era = self.state.find_new_era(self.context)?.is_some();
         let needs_era = !self.context.node.is_history_current();
         let service_time = self.context.first_service_time.filter(|_| !is_new_era && !needs_era);
-        if service_time.is_none() && shard_count > 1 {
+        let stored = read_record(self.context.node.store_mut(), &build_witness_key())?;
+        let mut witnesses =
+            WitnessChecks { bounds: stored.unwrap_or_default(), ..Default::default() };
+        let has_restarted = needs_era || service_time.is_none() && !is_new_era;
+        let bounds = witnesses.compute_bounds(self.context, has_restarted);
+        // One entry has all checks, because a replica that has applied it will add none as a leader.
+        if service_time.is_none() && (shard_count > 1 || bounds != witnesses.bounds) {
             let mut draft = self.state.draft_entry(self.context, &[])?;
+            if bounds != witnesses.bounds {
+                write_bounds(&mut draft, &bounds);
+                (witnesses.bounds, witnesses.change_lsn) =
+                    (bounds, self.context.node.next_position().lsn);
+            }
             let pending = PeerCheck::Pending(self.context.node.executed_position().lsn);
             for peer in (0..shard_count).map(ShardId).filter(|peer| *peer != shard) {
                 let check = checks.entry(peer).or_insert(pending);
@@ -85,10 +116,12 @@ impl PeerChecker<'_> {
         // A later leader waits only for the remainder of the first one's timeout.
         let check_deadline = Some(service_time.unwrap_or(self.context.now) + CHECK_TIMEOUT)
             .filter(|deadline| self.context.now < *deadline);
+        witnesses.update_node(self.context);
         let grant_time = Some(self.context.now + GRANT_TIMEOUT);
         self.state.rollback_detector = RollbackDetector {
             peer_lsns,
             checks,
+            witnesses,
             grant_time,
             check_deadline,
             needs_era,
@@ -123,7 +156,9 @@ impl PeerChecker<'_> {
     ) -> TaskResult<BTreeMap<ShardId, T>> {
         let (prefix, mut records) = (Key::new(table), BTreeMap::new());
         scan_prefix(self.context.node.store_mut(), &prefix, &prefix, |key, value| {
-            records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
+            if let Ok(shard) = u16::try_from(decode_integer(key, 0)?) {
+                records.insert(ShardId(shard), codec::decode(value)?);
+            }
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(records)

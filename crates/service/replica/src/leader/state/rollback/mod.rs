@@ -8,11 +8,12 @@
 //! it knows one that high, this shard has lost saved entries. So it has if one of its own witnesses
 //! knows a committed entry that the leader lacks.
 //!
-//! A shard that cannot prove that it runs on its current disks serves nothing until every check has
-//! passed, and then begins an era. An operator ends that wait by beginning the era earlier. Its own answers are
+//! A shard that cannot prove that it runs on its current disks serves nothing until every check, also
+//! of its witnesses, has passed, and then begins an era. An operator ends that wait by beginning the era earlier. Its own answers are
 //! tentative until no peer's answer has shown a rollback, and another such shard waits for a final one.
 
 pub mod checks;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,12 +21,13 @@ use std::time::Duration;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    Effect, EntryLabel, Era, InodeId, Lsn, ReplicaId, Rollback, ShardId, Timestamp,
+    Effect, EntryLabel, Era, InodeId, Lsn, ReplicaId, ReplicaIndex, Rollback, ShardId, Timestamp,
     TransactionMessage,
 };
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
 
+use self::witnesses::WitnessChecks;
 use super::ExecutedState;
 use super::draft::DraftEntry;
 use crate::context::ReplicaContext;
@@ -71,6 +73,7 @@ pub struct RollbackDetector {
     /// The peers whose LSN the next entry has to write.
     unwritten_peers: BTreeSet<ShardId>,
     checks: BTreeMap<ShardId, PeerCheck>,
+    witnesses: WitnessChecks,
     /// The peers of required checks whose tentative answer has shown no rollback.
     tentative_peers: BTreeSet<ShardId>,
     /// The leaders that have got only a tentative answer from this one.
@@ -216,7 +219,7 @@ impl RollbackDetector {
     }
 
     pub fn is_delaying_service(&self) -> bool {
-        self.is_era_due()
+        self.needs_era && self.checks.is_empty()
             || self.iter_awaited_shards().next().is_some()
             || self.check_deadline.is_some()
                 && self.checks.values().any(|check| matches!(check, PeerCheck::Pending(_)))
@@ -235,7 +238,11 @@ impl RollbackDetector {
     }
 
     pub fn is_era_due(&self) -> bool {
-        self.needs_era && self.checks.is_empty()
+        self.needs_era && self.checks.is_empty() && !self.witnesses.is_answer_expected
+    }
+
+    pub fn list_unchecked_witnesses(&self) -> Vec<ReplicaIndex> {
+        self.witnesses.bounds.keys().copied().collect()
     }
 
     pub fn handle_tick(&mut self, now: Timestamp) {
@@ -249,7 +256,8 @@ impl RollbackDetector {
     /// Whether entries may have been lost in the current era, so that a disk that has them could return.
     pub fn has_unfenced_rollback(&self, context: &ReplicaContext) -> bool {
         self.needs_era
-            || context.node.find_lost_entries().is_some()
+            || !context.node.is_history_current()
+            || self.witnesses.find_rollback(context).is_some()
             || self.checks.values().any(|check| matches!(check, PeerCheck::Required(_)))
             || self.find_rollback().is_some_and(|rollback| {
                 let last_lsn = Lsn(rollback.restart_lsn.0.saturating_sub(1));
