@@ -102,10 +102,11 @@ pub fn plan_witness_step(
             None => new_host = new_host.or(Some(host)),
         }
     }
-    // It may know of a rollback, so it stays beside its successor until an operator gives it up.
+    // It may know of a rollback, so it stays beside its successor until its machine counts as lost.
     surplus.retain(|(index, host)| {
         !log.unchecked_witnesses.contains(index)
             || state.machines[*host].status != MachineStatus::Active
+            || get_silence(*index) >= rebuild_delay
             || constraints.limit == 0
     });
     let is_useless = |&&(index, host): &&(ReplicaIndex, usize)| {
