@@ -172,11 +172,7 @@ impl<V: View> Context<'_, V> {
             Operation::Readdir { directory, after, limit } => {
                 self.execute_readdir(*directory, after.as_ref(), *limit)
             }
-            Operation::Readlink { inode } => {
-                let inode = self.read_inode(*inode, Shared)?;
-                require(inode.attributes.kind == FileKind::Symlink, Errno::EINVAL)?;
-                Ok(Success::Bytes(inode.symlink_target))
-            }
+            Operation::Readlink { inode } => self.execute_readlink(*inode),
             Operation::Getxattr { inode, name } => self.execute_getxattr(*inode, name),
             Operation::Listxattr { inode } => self.execute_listxattr(*inode),
             Operation::Watch { directory } => {
@@ -235,12 +231,7 @@ impl<V: View> Context<'_, V> {
             }
             Operation::Import { shard, entries } => self.execute_import(*shard, entries),
             Operation::GrantIds { shard, count } => self.execute_grant(*shard, *count),
-            // A leader that remembers the inode replaces `ENOENT` by its last state.
-            Operation::GetDeleted { inode } => {
-                require(self.caller.0.uid == 0, Errno::EPERM)?;
-                let value = self.read_object(Object::Inode(*inode), Shared)?;
-                Err(if value.is_some() { Errno::EEXIST } else { Errno::ENOENT }.into())
-            }
+            Operation::GetDeleted { inode } => self.execute_get_deleted(*inode),
             Operation::Ftruncate { inode, size } => self.execute_ftruncate(*inode, *size),
             Operation::RemoveCapability { inode, changes, is_open, is_chown } => {
                 self.execute_remove_capability(*inode, changes, *is_open, *is_chown)
@@ -258,6 +249,19 @@ impl<V: View> Context<'_, V> {
                 self.execute_rename((*parent, name), (*new_parent, new_name), false)
             }
         }
+    }
+
+    fn execute_readlink(&mut self, id: InodeId) -> StepResult<Success, V> {
+        let inode = self.read_inode(id, Shared)?;
+        require(inode.attributes.kind == FileKind::Symlink, Errno::EINVAL)?;
+        Ok(Success::Bytes(inode.symlink_target))
+    }
+
+    /// A leader that remembers the inode replaces `ENOENT` by its last state.
+    fn execute_get_deleted(&mut self, id: InodeId) -> StepResult<Success, V> {
+        require(self.caller.0.uid == 0, Errno::EPERM)?;
+        let value = self.read_object(Object::Inode(id), Shared)?;
+        Err(if value.is_some() { Errno::EEXIST } else { Errno::ENOENT }.into())
     }
 
     fn execute_open(

@@ -209,14 +209,7 @@ impl Generator {
                 new_name: sample_name(random),
                 no_replace: random.sample_bool(0.2),
             },
-            Kind::Setxattr => {
-                use XattrMode::{Create, CreateOrReplace, Replace};
-                let name = sample_xattr_name(random);
-                // One limit applies to the value, and another to all names and values together.
-                let max_bytes = MAX_XATTR_BYTES - random.sample_choice(&[0, name.len()]);
-                let mode = random.sample_choice(&[CreateOrReplace, Create, Replace]);
-                Setxattr { inode, name, value: sample_bytes(random, max_bytes), mode }
-            }
+            Kind::Setxattr => sample_setxattr(random, inode),
             Kind::Removexattr => Removexattr { inode, name: sample_xattr_name(random) },
             Kind::Open => Open { inode, access: random.next_u64() as u8 },
             Kind::Close => Close { inode, handle: Sequence(random.sample_below(100)) },
@@ -452,6 +445,15 @@ fn sample_bytes(random: &mut Random, max_bytes: usize) -> Bytes {
         *last = random.sample_choice(b"abcde/\xff\0");
     }
     bytes.into()
+}
+
+fn sample_setxattr(random: &mut Random, inode: InodeId) -> Operation {
+    use XattrMode::{Create, CreateOrReplace, Replace};
+    let name = sample_xattr_name(random);
+    // One limit applies to the value, and another to all names and values together.
+    let max_bytes = MAX_XATTR_BYTES - random.sample_choice(&[0, name.len()]);
+    let mode = random.sample_choice(&[CreateOrReplace, Create, Replace]);
+    Operation::Setxattr { inode, name, value: sample_bytes(random, max_bytes), mode }
 }
 
 fn sample_xattr_name(random: &mut Random) -> Bytes {
