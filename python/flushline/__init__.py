@@ -9,11 +9,11 @@ import contextlib
 import ctypes
 import errno
 import functools
+import operator
 import os
 import time
 from collections.abc import Iterator, Mapping
 from ctypes import c_uint32, c_uint64, c_void_p
-from operator import attrgetter
 from typing import Any, NamedTuple, Self
 
 from . import _library
@@ -115,18 +115,31 @@ class _Handle:
         self._as_parameter_ = self.pointer = c_void_p()
 
     def call(self, name: str, *arguments: object, subject: object = None) -> int:
-        try:
-            return call_function(name, self, *arguments, subject=subject)
-        except OSError as error:
-            # Only the close of a file can get that errno from the service.
-            if error.errno == errno.EBADF and name != "release":
-                raise ValueError(f"{name} on a closed object") from None
-            raise
+        return call_function(name, self, *arguments, subject=subject)
 
     def __del__(self) -> None:
         if getattr(self, "pointer", None):
             with contextlib.suppress(OSError):
                 call_function(self._free_function, self.pointer)
+
+
+class _Fsync:
+    """An fsync names a loss only once, so its result must outlive the exception of a signal handler."""
+
+    def __init__(self) -> None:
+        #: The result and the error message, once the C function has returned.
+        self.outcome: list[Any] = []
+        self.is_reported = False
+
+    def run_function(self, name: str, handle: _Handle) -> None:
+        # Only built-in callables run between the return of the C function and the store of its result.
+        function = functools.partial(_library.get_function(name), handle)
+        self.outcome.extend(
+            map(operator.call, [function, _library.get_function("get_error_message")])
+        )
+
+    def has_unreported_loss(self) -> bool:
+        return len(self.outcome) == 2 and self.outcome[0] == -errno.EIO and not self.is_reported
 
 
 class _PeekedChange:
@@ -145,7 +158,8 @@ class ChangelogReader:
     def __iter__(self) -> Iterator[Change]:
         # Only built-in callables follow the move of the cursor, so no signal handler runs before the yield.
         take_change = functools.partial(_library.get_function("take_change"), self._get_handle())
-        return map(attrgetter("change"), filter(take_change, iter(self._peek_change, None)))
+        taken = filter(take_change, iter(self._peek_change, None))
+        return map(operator.attrgetter("change"), taken)
 
     def _get_handle(self) -> _Handle:
         if (handle := self._handle) is None:
@@ -194,6 +208,7 @@ class Client:
         )
         directory = None if cluster_directory is None else _encode_text(cluster_directory)
         self._handle = _Handle("disconnect")
+        self._fsyncs: set[_Fsync] = set()
         call_function("connect", directory, options, self._handle.pointer)
 
     def __enter__(self) -> Self:
@@ -204,11 +219,28 @@ class Client:
 
     def close(self) -> None:
         """Ends the session after an `fsync`. Each call waits for that, and raises its error."""
-        self._handle.call("shutdown")
+        self._run_fsync("shutdown")
 
     def fsync(self) -> None:
         """Returns once all earlier mutations are saved, or raises `EIO` and names the others."""
-        self._handle.call("fsync")
+        self._run_fsync("fsync")
+
+    def _run_fsync(self, name: str) -> None:
+        """Raises the error of the C function `name`, or else a loss that an interrupted call has named."""
+        fsync = _Fsync()
+        self._fsyncs.add(fsync)
+        fsync.run_function(name, self._handle)
+        earlier = self._fsyncs.copy()
+        self._fsyncs -= {
+            it for it in earlier if len(it.outcome) == 2 and not it.has_unreported_loss()
+        }
+        if fsync.outcome[0] == 0:
+            fsync = next((it for it in earlier if it.has_unreported_loss()), fsync)
+        if fsync.outcome[0] < 0:
+            error = _library.build_error(name, *fsync.outcome)
+            # No signal handler runs between these two statements. Each `close` repeats its error.
+            fsync.is_reported = name == "fsync"
+            raise error
 
     def _call_on_path(self, name: str, path: Path, *arguments: object) -> int:
         return self._handle.call(name, _encode_text(path), *arguments, subject=path)

@@ -1,6 +1,7 @@
 """The declarations of flushline.h."""
 
 import ctypes
+import errno
 import functools
 import os
 from ctypes import (
@@ -159,6 +160,12 @@ def call_function(name: str, *arguments: object, subject: object = None) -> int:
             check_range(argument, parameter)
     result: int = get_function(name)(*arguments) or 0
     if result < 0:
-        message = get_function("get_error_message")().decode(errors="backslashreplace")
-        raise OSError(-result, message, subject)
+        raise build_error(name, result, get_function("get_error_message")(), subject)
     return result
+
+
+def build_error(name: str, result: int, message: bytes, subject: object = None) -> Exception:
+    # Only the close of a file can get that errno from the service.
+    if result == -errno.EBADF and name not in ("release", "close"):
+        return ValueError(f"{name} on a closed object")
+    return OSError(-result, message.decode(errors="backslashreplace"), subject)
