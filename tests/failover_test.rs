@@ -692,6 +692,7 @@ fn each_boot_has_its_own_id_and_clocks_and_each_node_its_own_names() {
         $(grep btime /proc/stat | cut -d ' ' -f 2) $(date +%s); touch /run/ready; sleep 999'''"#;
     test.replace_text("\"sleep 999\"", script);
     test.replace_text("\"true\"", "\"test -e /run/ready\"");
+    test.replace_text("\"echo 1\"", "\"getent hosts node1 >&2 && echo 1\"");
     test.run_unchecked("");
     let report: Value = test.read_file("report.json").parse().unwrap();
     let mut boot_ids = HashSet::new();

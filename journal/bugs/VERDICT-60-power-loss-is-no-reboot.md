@@ -25,5 +25,11 @@ Without root, checks use a user namespace. If that is impossible, a failed check
 
 **Rejected.** Clock offsets in nanoseconds would halve that wait. `unshare` takes whole seconds, and setting them in the tester needs a `fork` of all its memory for each check.
 
-**Limits.** A `sync(2)` of a program outside the test still flushes all nodes, as the kernel's own writeback may. Kernel keyrings have no namespace. A signal
-whose handler lacks `SA_RESTART` ends a `sync(2)` early if it arrives in the microseconds before the tester has received the call, or before Linux 5.19 at any time.
+**Limits.** A `sync(2)` of a program outside the test still flushes all nodes, as the kernel's own writeback may. Kernel keyrings have no namespace.
+
+**Found in the fix,** by an independent tester:
+
+- A signal whose handler lacks `SA_RESTART` ends an intercepted `sync(2)` if it arrives before the tester has received the call. With a timer of 1 ms, a correct service lost keys within
+  about six power losses. The kernel cannot close that window, but it numbers the calls. After a skipped number, a power loss flushes the node between the end of its processes and the
+  crash, unless a later `sync(2)` of that node has. The test is `harness/interrupted-sync-is-a-violation.py`.
+- Without root, `/run/user/UID` survived: `harness/user-runtime-directory-survives-reboot.py`.

@@ -11,3 +11,5 @@ is `inconclusive`. So is a history without a write. The stall of a fault is the 
 Every occurrence of `leader-then-successor` must find its successor.
 
 **Test.** `harness/registers-pass-without-writes.py`.
+
+**Found in the fix,** by an independent tester: a write that never returned counted as not attempted: `harness/hung-write-is-not-a-violation.py`.

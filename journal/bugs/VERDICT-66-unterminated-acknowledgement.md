@@ -10,3 +10,6 @@
 printed nothing, the test is `inconclusive`. If the check never opens that file although it has lines, the test warns.
 
 **Test.** `manual/unterminated-acknowledgement-passes-crash-test.py` and `acknowledgement_counts_with_colours_and_is_missed_on_standard_error`.
+
+**Found in the fix,** by an independent tester: `tput sgr0` prints a sequence of another form, and `test -s` opens no file:
+`harness/tput-colour-hides-acknowledgement.py` and `harness/size-test-hides-missing-acknowledgement.py`.

@@ -10,3 +10,6 @@
 as `0.1` and `0.10000000000000001`, are equal. A violation quotes its line.
 
 **Test.** `manual/equal-numbers-violate-linearizability.py` and `texts_are_equal_exactly_within_each_group`.
+
+**Found in the fix,** by an independent tester: 2^60 and 2^60 + 24 were equal, because the second is the shortest text of the first as a double. An integer without an
+exponent is now always exact: `harness/distinct-large-integers-are-equal.py`.

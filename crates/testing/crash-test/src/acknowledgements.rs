@@ -1,12 +1,26 @@
 //! Turns what a workload has printed to its terminal into lines of text.
 
+const BELL: u8 = 0x07;
+const SHIFT_OUT: u8 = 0x0e;
+const SHIFT_IN: u8 = 0x0f;
 const ESCAPE: u8 = 0x1b;
 
-/// Returns the length of the control sequence, such as a colour, with which `text` begins.
+/// Returns the length of the control sequence of ECMA-48, such as a colour, with which `text` begins.
 fn measure_control_sequence(text: &[u8]) -> Option<usize> {
-    let parameters = text.strip_prefix(&[ESCAPE, b'['])?;
-    let count = parameters.iter().take_while(|byte| (0x20..0x40).contains(*byte)).count();
-    (0x40..0x7f).contains(parameters.get(count)?).then_some(count + 3)
+    let (prefix_length, first_final_byte) = match text {
+        [SHIFT_OUT | SHIFT_IN, ..] => return Some(1),
+        [ESCAPE, b']', rest @ ..] => {
+            let length = rest.iter().position(|byte| [BELL, ESCAPE, b'\n'].contains(byte))?;
+            // The other terminator is a sequence of its own.
+            return Some(2 + length + usize::from(rest[length] == BELL));
+        }
+        [ESCAPE, b'[', ..] => (2, 0x40),
+        [ESCAPE, ..] => (1, 0x30),
+        _ => return None,
+    };
+    let rest = &text[prefix_length..];
+    let count = rest.iter().take_while(|byte| (0x20..first_final_byte).contains(*byte)).count();
+    (first_final_byte..0x7f).contains(rest.get(count)?).then_some(prefix_length + count + 1)
 }
 
 /// Returns the whole `output` of a workload without control sequences, and with a newline after an
@@ -45,6 +59,8 @@ mod tests {
         let mut lengths = [0, 3, 12, 13, 14, 18];
         let text = normalize_output(b"\x1b[0;39m1\x1b[m\nok\x1b[0m", lengths.iter_mut());
         assert_eq!((&text[..], lengths), (&b"1\nok\n"[..], [0, 0, 2, 3, 5, 5]));
+        let output = b"\x1b]0;title\x07a\x1b(B\x0f\x1b]8;;link\x1b\\b\n";
+        assert_eq!(normalize_output(output, [].into_iter()), b"ab\n");
         assert_eq!(normalize_output(b"\x1b\n\r", [].into_iter()), b"\x1b\n\r");
     }
 }

@@ -25,13 +25,20 @@ pub struct BootFiles<'a> {
 }
 
 impl<'a> BootFiles<'a> {
+    pub fn new(directory: &'a Path) -> Self {
+        Self { directory, preparation: String::new(), mounts: String::new() }
+    }
+
     /// Gives the boot its own `/run` and `/dev/shm`. As root, those start with the machine's files.
-    pub fn new(directory: &'a Path) -> io::Result<Self> {
-        let mut files = Self { directory, preparation: String::new(), mounts: String::new() };
+    pub fn with_memory_directories(directory: &'a Path) -> io::Result<Self> {
+        let mut files = Self::new(directory);
         if !geteuid().is_root() {
             // A user cannot write elsewhere in `/run`, nor cover a directory with mounts by an overlay.
-            for path in ["/run/lock", "/dev/shm"].into_iter().filter(|it| Path::new(it).is_dir()) {
-                files.mounts += &format!("boot {path} tmpfs mode=1777\n");
+            let runtime_path = format!("/run/user/{}", geteuid().as_raw());
+            for (path, mode) in [("/run/lock", 1777), (&runtime_path, 700), ("/dev/shm", 1777)] {
+                if Path::new(path).is_dir() {
+                    files.mounts += &format!("boot {path} tmpfs mode={mode}\n");
+                }
             }
             return Ok(files);
         }

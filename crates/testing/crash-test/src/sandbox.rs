@@ -221,7 +221,7 @@ impl<'a> Sandbox<'a> {
         let (is_root, is_new) = (geteuid().is_root(), boot == Boot::New);
         let (is_isolated, mut script) = (is_root || is_new, String::new());
         if is_isolated {
-            let mut files = BootFiles::new(directory.path())?;
+            let mut files = BootFiles::with_memory_directories(directory.path())?;
             is_new.then(|| files.renew_boot_id()).transpose()?;
             let command = files.build_mount_command(self.get_path())?;
             script = format!("{command} && cd {} || exit\n", quote_path(&root)?);

@@ -113,6 +113,8 @@ fn check_final_images(
         return check_final_images(config, options, sandbox, recording);
     }
     outcome.require_success("without a crash, check")?;
+    // `test -s` does not open the file.
+    let is_read = config.check.contains("FLUSHLINE_ACKNOWLEDGED").then_some(true).or(is_read);
     let has_acknowledgement = !acknowledged.trim_ascii().is_empty();
     if has_acknowledgement && is_read == Some(false) {
         (options.report_progress)("warning: check does not read $FLUSHLINE_ACKNOWLEDGED");

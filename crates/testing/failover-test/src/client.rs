@@ -187,10 +187,17 @@ impl Client {
         let stalls = self.progress.iter().enumerate().filter_map(|(index, progress)| {
             let get_counts = |it: &Progress| (it.invocation_count, it.acknowledgement_count);
             let (invocation_count, count) = earlier.get(index).map(get_counts).unwrap_or_default();
+            if progress.acknowledgement_count > count {
+                return None;
+            }
+            let mut open_calls = self.registers.iter_open_calls();
             let is_attempted = progress.invocation_count > invocation_count
-                || matches!(progress.activity, Activity::Keys | Activity::Registers);
-            (progress.acknowledgement_count == count)
-                .then_some(Stall { activity: progress.activity, is_attempted })
+                || match progress.activity {
+                    Activity::RegisterWrites => open_calls.any(|call| call.writes),
+                    Activity::RegisterReads => open_calls.any(|call| call.reads),
+                    Activity::Keys | Activity::Registers => true,
+                };
+            Some(Stall { activity: progress.activity, is_attempted })
         });
         stalls.min_by_key(|stall| !stall.is_attempted)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
-use flushline_crash_test::{InvalidTest, Sandbox, quote_path};
+use flushline_crash_test::{BootFiles, InvalidTest, Sandbox, quote_path};
 use flushline_disk::{CrashWriter, Image, SpillFile};
 use flushline_faults::Promise;
 use flushline_random::derive_seed;
@@ -17,7 +17,7 @@ use crate::disk::NodeDisk;
 use crate::failure::PowerLossRecord;
 use crate::machine::{Job, Machine, build_script, quote_log};
 use crate::network::{Switch, get_address};
-use crate::node::{Node, Stage};
+use crate::node::{Node, Stage, add_host_names};
 use crate::node_set::{CLIENT_INDEX, NodeSet};
 use crate::outside_files::OutsideFiles;
 use crate::power::PowerSupply;
@@ -61,7 +61,7 @@ pub struct Cluster<'a> {
     has_single_leader: Option<bool>,
     /// Absent if the kernel has refused fanotify.
     pub outside_files: Option<OutsideFiles>,
-    sync_interceptor: SyncInterceptor,
+    pub sync_interceptor: SyncInterceptor,
     /// How long the nodes have run without an active fault, and without waiting for a core. The limits
     /// of the service use this clock.
     undisturbed_time: Duration,
@@ -117,10 +117,15 @@ impl<'a> Cluster<'a> {
             SyncInterceptor::install().context("cannot intercept sync(2) with seccomp")?;
         let log_path = directory.join("client.log");
         let mut machine = Machine::start(&switch, CLIENT_INDEX, &variables, &log_path, None)?;
-        // Its mount namespace exists once a job has run.
-        let job = machine.start_job("true")?;
-        while machine.poll_job(job, POLL_INTERVAL)?.is_none() {
-            run.check_cancellation()?;
+        let mut files = BootFiles::new(sandbox.get_path());
+        add_host_names(&mut files, nodes.len())?;
+        let job = machine.start_job(&files.build_mount_command(sandbox.get_path())?)?;
+        loop {
+            match machine.poll_job(job, POLL_INTERVAL)? {
+                Some(0) => break,
+                Some(_) => bail!("the mounts of the client failed; {}", machine.read_log_tail()),
+                None => run.check_cancellation()?,
+            }
         }
         let report_refusal = |error: &_| {
             let warning =
@@ -177,8 +182,10 @@ impl<'a> Cluster<'a> {
             + self.run.config.schedule.get_recovery_timeout()
     }
 
+    /// It is wall time, so it grows with starvation, and faster than the attempts use up the recovery timeout.
     fn get_attempt_timeout(&self) -> Duration {
         self.run.config.schedule.get_recovery_timeout() / MIN_ATTEMPT_COUNT
+            + self.starved_time * MIN_ATTEMPT_COUNT
     }
 
     fn get_machine(&mut self, index: usize) -> &mut Machine {
@@ -220,7 +227,9 @@ impl<'a> Cluster<'a> {
     pub fn power_on(&mut self, targets: NodeSet) -> anyhow::Result<()> {
         targets.iter().try_for_each(|index| {
             self.power.restore_power(index);
-            self.nodes[index].start_machine(self.sandbox, &self.switch)
+            self.nodes[index].start_machine(self.sandbox, &self.switch)?;
+            self.nodes[index].get_boot().covered_miss_count = self.sync_interceptor.count_misses();
+            Ok(())
         })
     }
 
@@ -308,8 +317,9 @@ impl<'a> Cluster<'a> {
     /// `job` must end by itself or have a timeout.
     fn wait_for_job(&mut self, index: usize, job: Job) -> anyhow::Result<i32> {
         // SIGKILL ends a job only once its system call returns.
-        let deadline =
-            self.get_recovery_deadline() + self.run.config.schedule.get_recovery_timeout();
+        let deadline = self.get_recovery_deadline()
+            + self.run.config.schedule.get_recovery_timeout()
+            + self.get_attempt_timeout();
         loop {
             match self.get_machine(index).poll_job(job, POLL_INTERVAL)? {
                 Some(PROGRAM_NOT_FOUND_CODE) => {
@@ -459,6 +469,9 @@ impl<'a> Cluster<'a> {
         }
         // A loss is the more useful finding, and may be what stalls the workload.
         self.check_keys()?;
+        if self.active_faults.is_empty() {
+            self.outside_files.iter_mut().for_each(OutsideFiles::inspect_mappings);
+        }
         let Some(Stall { activity, is_attempted }) = self.client.find_stall(&progress) else {
             return Ok(());
         };
@@ -471,12 +484,12 @@ impl<'a> Cluster<'a> {
         let Some(command) = &self.run.config.client.read else { return Ok(()) };
         let (key_count, directory) = (self.client.keys.len(), self.sandbox.create_directory()?);
         let output_path = directory.path().join("keys");
-        let script = build_script(command, Some(self.get_attempt_timeout()))?;
-        let script = format!("{script} >{}", quote_path(&output_path)?);
         let catch_up_timeout = Duration::from_secs_f64(self.run.config.schedule.catch_up_timeout_s);
         let (mut deadline, mut catch_up_deadline) = (self.get_recovery_deadline(), Duration::MAX);
         let mut min_missing_count = usize::MAX;
         loop {
+            let script = build_script(command, Some(self.get_attempt_timeout()))?;
+            let script = format!("{script} >{}", quote_path(&output_path)?);
             let (start_time, unsampled_time, job) = (
                 self.undisturbed_time,
                 self.unsampled_time,

@@ -36,6 +36,8 @@ struct DiskState {
     trigger: Option<FlushTrigger>,
     is_stalled: bool,
     is_flushing: bool,
+    /// The drive completes commands although its node has no power.
+    is_draining: bool,
 }
 
 pub struct NodeDisk {
@@ -102,6 +104,7 @@ impl NodeDisk {
             trigger: None,
             is_stalled: false,
             is_flushing: false,
+            is_draining: false,
         });
         Arc::new(Self {
             index,
@@ -123,6 +126,14 @@ impl NodeDisk {
         self.state.lock().set_stalled(is_stalled)?;
         self.has_changed.notify_all();
         Ok(())
+    }
+
+    /// Lets the drive of a node without processes complete all commands, until the next crash.
+    pub fn start_draining(&self) -> anyhow::Result<()> {
+        let mut state = self.state.lock();
+        (state.trigger, state.is_draining) = (None, true);
+        drop(state);
+        self.set_stalled(false)
     }
 
     /// The trigger lasts until the next crash.
@@ -164,7 +175,8 @@ impl Attachment {
         let mut state = self.disk.state.lock();
         self.detach_locked(&state);
         let crash = state.drive.power_off(crash_id, seed, strategy)?;
-        (state.trigger, state.is_stalled, state.is_flushing) = (None, false, false);
+        (state.trigger, state.is_stalled, state.is_flushing, state.is_draining) =
+            Default::default();
         state.verify_events();
         drop(state);
         self.disk.check_events()?;
@@ -207,7 +219,7 @@ impl BlockDevice for Attachment {
                 return image.execute_command(command);
             }
             let mut deadline = None;
-            if !disk.power.get_unpowered_nodes().contains(disk.index) {
+            if state.is_draining || !disk.power.get_unpowered_nodes().contains(disk.index) {
                 let now = disk.read_clock();
                 if !std::mem::replace(&mut is_submitted, true) {
                     state.drive.submit(now, IoRequest { id: IoId(0), command: command.clone() });

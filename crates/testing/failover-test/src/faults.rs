@@ -286,7 +286,10 @@ impl Cluster<'_> {
         for step in cut_order.unwrap_or(&CutStep::ORDER) {
             match step {
                 CutStep::Isolate => self.power.cut_power(targets),
-                CutStep::Kill => self.signal_nodes(targets, "KILL")?,
+                CutStep::Kill => {
+                    self.signal_nodes(targets, "KILL")?;
+                    self.cover_missed_syncs(targets)?;
+                }
                 CutStep::Crash => {
                     for index in targets.iter() {
                         let seed = injection.random.next_u64();
@@ -310,6 +313,19 @@ impl Cluster<'_> {
         self.power_losses
             .push(PowerLossRecord { nodes: crashed_nodes, key_count: self.client.keys.len() });
         Ok(())
+    }
+
+    /// Flushes the file systems of those `targets` that may have returned from a `sync` without its flush.
+    /// The kernel could have written everything back just before the power loss.
+    fn cover_missed_syncs(&mut self, targets: NodeSet) -> anyhow::Result<()> {
+        let miss_count = self.sync_interceptor.count_misses();
+        let is_uncovered = |index: &usize| {
+            let boot = self.nodes[*index].boot.as_ref();
+            boot.is_some_and(|boot| boot.is_mounted && boot.covered_miss_count < miss_count)
+        };
+        let nodes = NodeSet::from_iter(targets.iter().filter(is_uncovered));
+        nodes.iter().try_for_each(|index| self.nodes[index].disk.start_draining())?;
+        self.run_internal_command(nodes, |_| "sync -f .".into())
     }
 
     fn crash_disk(

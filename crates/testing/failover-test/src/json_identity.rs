@@ -28,20 +28,26 @@ impl Decimal {
     }
 }
 
-/// Numbers are equal if their decimal values are, or if both are usual texts of one double.
+/// Numbers are equal if their decimal values are. A text that a double has made inexact stands for
+/// that double, but an integer without an exponent is always exact.
 fn normalize_number(text: &str) -> serde_json::Result<String> {
     let (sign, magnitude) = text.split_at(usize::from(text.starts_with('-')));
     let mut decimal = Decimal::parse_magnitude(magnitude)?;
     if decimal.digits.is_empty() {
         return Ok("0".into());
     }
-    if let Some(double) = magnitude.parse::<f64>().ok().filter(|double| double.is_normal()) {
-        let rounded = format!("{double:.*e}", DOUBLE_DIGIT_COUNT - 1);
-        let is_text_of_double = [rounded, format!("{double:.0}")]
-            .iter()
-            .any(|text| Decimal::parse_magnitude(text).is_ok_and(|other| other == decimal));
-        if is_text_of_double {
-            decimal = Decimal::parse_magnitude(&format!("{double:e}"))?;
+    if (decimal.exponent < 0 || magnitude.contains(['e', 'E']))
+        && let Some(double) = magnitude.parse::<f64>().ok().filter(|double| double.is_normal())
+    {
+        let shortest = Decimal::parse_magnitude(&format!("{double:e}"))?;
+        let rounded = Decimal::parse_magnitude(&format!("{double:.*e}", DOUBLE_DIGIT_COUNT - 1))?;
+        if decimal == shortest || decimal == rounded {
+            let is_inexact = shortest.exponent >= 0 && shortest.digits.len() > f64::DIGITS as usize;
+            decimal = if is_inexact {
+                Decimal::parse_magnitude(&format!("{double:.0}"))?
+            } else {
+                shortest
+            };
         }
     }
     let Decimal { digits, exponent } = decimal;
@@ -97,6 +103,7 @@ mod tests {
             &["9007199254740993"],
             &["1152921504606846976", "1.152921504606847e+18"],
             &["1152921504606846977"],
+            &["1152921504606847000", "1152921504606847000.0"],
             &["1e20", "100000000000000000000"],
             &["100000000000000000001", "100000000000000000001.0"],
             &["100000000000000000002"],

@@ -48,6 +48,9 @@ pub struct Boot {
     pub has_been_ready: bool,
     /// When it was first found ready under load since its service last started.
     pub ready_time: Option<SystemTime>,
+    pub is_mounted: bool,
+    /// The missed calls of `sync` that preceded the boot, or a later flush of its file system.
+    pub covered_miss_count: u64,
     /// Each flushes the node's own disk for its call.
     sync_jobs: Vec<(Job, SyncCall)>,
     probe_log_name: &'static str,
@@ -71,17 +74,23 @@ fn get_host_name(index: usize) -> String {
     format!("node{index}")
 }
 
+/// Lets a machine resolve the names of all nodes.
+pub fn add_host_names(files: &mut BootFiles, node_count: usize) -> std::io::Result<()> {
+    let hosts =
+        (0..node_count).map(|index| format!("{} {}\n", get_address(index), get_host_name(index)));
+    let own_hosts = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
+    files.replace_file("/etc/hosts", &(String::from_iter(hosts) + &own_hosts))
+}
+
 impl Node<'_> {
     /// Returns the shell command that gives a new boot its own files in `directory`, and the node its names.
     fn build_boot_command(&self, sandbox: &Sandbox, directory: &Path) -> anyhow::Result<String> {
-        let (mut files, name) = (BootFiles::new(directory)?, get_host_name(self.index));
+        let (mut files, name) =
+            (BootFiles::with_memory_directories(directory)?, get_host_name(self.index));
         files.renew_boot_id()?;
         files.replace_file("/etc/hostname", &format!("{name}\n"))?;
         files.replace_file("/etc/machine-id", &format!("{:032x}\n", self.machine_id))?;
-        let hosts = (0..self.node_count)
-            .map(|index| format!("{} {}\n", get_address(index), get_host_name(index)));
-        let own_hosts = std::fs::read_to_string("/etc/hosts").unwrap_or_default();
-        files.replace_file("/etc/hosts", &(String::from_iter(hosts) + &own_hosts))?;
+        add_host_names(&mut files, self.node_count)?;
         let command = files.build_mount_command(sandbox.get_path())?;
         Ok(format!("echo {name} >/proc/sys/kernel/hostname && {command}"))
     }
@@ -117,6 +126,8 @@ impl Node<'_> {
             stage,
             has_been_ready: false,
             ready_time: None,
+            is_mounted: false,
+            covered_miss_count: 0,
             sync_jobs: Vec::new(),
             probe_log_name,
             _fuse_mount: fuse_mount,
@@ -157,6 +168,7 @@ impl Node<'_> {
             Stage::Mounting(_) => handle_mounted(&boot.machine)?,
             _ => {}
         }
+        boot.is_mounted = true;
         let needs_setup = std::mem::take(&mut self.needs_setup);
         boot.stage = match config.setup.as_ref().filter(|_| needs_setup) {
             Some(setup) => Stage::SettingUp(boot.start_command(setup)?),
@@ -206,7 +218,8 @@ impl Boot {
                 .poll_job(self.sync_jobs[index].0, Duration::ZERO)?
                 .is_some_and(|code| code != KILLED_CODE)
             {
-                self.sync_jobs.swap_remove(index);
+                let (_, call) = self.sync_jobs.swap_remove(index);
+                self.covered_miss_count = self.covered_miss_count.max(call.miss_count);
             }
         }
         Ok(())

@@ -1,35 +1,48 @@
 //! Detects state that a service keeps outside its simulated disk, where no power loss affects it.
 //!
 //! A log there is harmless. What voids a test is a file that a ready node writes, and that any machine
-//! reads after that node has lost power.
+//! reads or maps after that node has lost power.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use nix::sys::fanotify::{EventFFlags, Fanotify, InitFlags, MarkFlags, MaskFlags};
-use procfs::process::Process;
+use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags};
+use procfs::process::{MMapPath, Process};
 use rustix::fs::{AtFlags, StatxFlags, statx};
+
+use crate::node_set::NodeSet;
 
 /// The mounts below these hold no files, or are private to a boot.
 const IGNORED_DIRECTORIES: [&str; 4] = ["/proc", "/sys", "/dev", "/run"];
-/// Python fills this cache whenever it first imports a module.
-const BYTECODE_DIRECTORY: &str = "__pycache__";
+/// The prefixes of the directories in which Python caches modules, and a JVM publishes its counters.
+const RUNTIME_DIRECTORIES: [&str; 2] = ["__pycache__", "hsperfdata_"];
+/// A read through a mapping raises no `FAN_ACCESS`.
+const READ_EVENTS: MaskFlags = MaskFlags::FAN_ACCESS.union(MaskFlags::FAN_CLOSE_NOWRITE);
+const WRITE_EVENTS: MaskFlags = MaskFlags::FAN_MODIFY.union(MaskFlags::FAN_CLOSE_WRITE);
 /// That many reads empty a full queue of events.
 const MAX_READ_COUNT: usize = 100;
 
 /// The device, the inode number and the creation time.
 type FileId = (u64, u64, Option<SystemTime>);
 
+#[derive(Default)]
+struct Writers {
+    nodes: NodeSet,
+    /// One of `nodes` that has lost power since its write.
+    unpowered_node: Option<usize>,
+}
+
 pub struct OutsideFiles {
     fanotify: Fanotify,
     /// The node of each watched mount. Each machine has its own copies of the mounts.
     nodes_by_mount: HashMap<u64, usize>,
-    /// With the node that has written each, and whether that has lost power since.
-    written_files: HashMap<FileId, (usize, bool)>,
+    written_files: HashMap<FileId, Writers>,
+    /// The processes that have opened a file after the power loss of its writer, with that file and writer.
+    openers: HashMap<i32, BTreeSet<(PathBuf, usize)>>,
     /// The first file that was read after the power loss of its writer, and that writer.
     pub surviving_file: Option<(PathBuf, usize)>,
 }
@@ -39,11 +52,12 @@ impl OutsideFiles {
         let flags = InitFlags::FAN_CLOEXEC | InitFlags::FAN_NONBLOCK;
         let file_flags =
             EventFFlags::O_CLOEXEC | EventFFlags::O_NONBLOCK | EventFFlags::O_LARGEFILE;
-        let (nodes_by_mount, written_files, surviving_file) = Default::default();
+        let (nodes_by_mount, written_files, openers, surviving_file) = Default::default();
         Ok(Self {
             fanotify: Fanotify::init(flags, file_flags)?,
             nodes_by_mount,
             written_files,
+            openers,
             surviving_file,
         })
     }
@@ -59,8 +73,7 @@ impl OutsideFiles {
                 !["fuse", "nfs", "autofs"].iter().any(|it| mount.fs_type.starts_with(it));
             if is_local && !ignored.any(|path| mount.mount_point.starts_with(path)) {
                 let path = Path::new(".").join(mount.mount_point.strip_prefix("/")?);
-                let mask =
-                    MaskFlags::FAN_ACCESS | MaskFlags::FAN_MODIFY | MaskFlags::FAN_CLOSE_WRITE;
+                let mask = MaskFlags::FAN_OPEN | READ_EVENTS | WRITE_EVENTS;
                 let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_MOUNT;
                 // It fails for a mount that another one covers.
                 _ = self.fanotify.mark(flags, mask, &root, Some(&path));
@@ -75,43 +88,68 @@ impl OutsideFiles {
         for _ in 0..MAX_READ_COUNT {
             let Ok(events) = self.fanotify.read_events() else { return };
             for event in events {
-                event.fd().and_then(|file| self.add_access(file, event.mask(), ready_times));
+                self.add_access(&event, ready_times);
             }
         }
     }
 
     fn add_access(
         &mut self,
-        file: BorrowedFd,
-        mask: MaskFlags,
+        event: &FanotifyEvent,
         ready_times: &[Option<SystemTime>],
     ) -> Option<()> {
-        let is_write = mask.intersects(MaskFlags::FAN_MODIFY | MaskFlags::FAN_CLOSE_WRITE);
+        let (file, is_write) = (event.fd()?, event.mask().intersects(WRITE_EVENTS));
         if !is_write && self.written_files.is_empty() {
             return None;
         }
         let link = format!("/proc/self/fd/{}", file.as_raw_fd());
         let metadata = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
         let id = (metadata.dev(), metadata.ino(), metadata.created().ok());
-        if let Some(&(index, true)) = self.written_files.get(&id)
-            && mask.contains(MaskFlags::FAN_ACCESS)
+        if let Some(index) = self.written_files.get(&id).and_then(|it| it.unpowered_node)
             && let Ok(path) = fs::read_link(&link)
-            && !path.iter().any(|component| component == BYTECODE_DIRECTORY)
+            && !is_runtime_file(&path)
         {
-            self.surviving_file.get_or_insert((path, index));
+            if event.mask().intersects(READ_EVENTS) {
+                self.surviving_file.get_or_insert((path, index));
+            } else if event.mask().contains(MaskFlags::FAN_OPEN) {
+                self.openers.entry(event.pid()).or_default().insert((path, index));
+            }
         }
         let mount_id = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
         let index = *self.nodes_by_mount.get(&mount_id)?;
         // A write through a mapping shows only in the modification time, at the close.
         if is_write && metadata.modified().ok()? > (*ready_times.get(index)?)? {
-            self.written_files.entry(id).or_insert((index, false));
+            let writers = self.written_files.entry(id).or_default();
+            writers.nodes = writers.nodes | NodeSet::from_iter([index]);
         }
         Some(())
+    }
+
+    /// Finds the writable mappings among the opened files. It can wait for a stalled disk.
+    pub fn inspect_mappings(&mut self) {
+        self.openers.retain(|&pid, files| {
+            let Ok(maps) = Process::new(pid).and_then(|process| process.maps()) else {
+                return false;
+            };
+            let is_mapped = |(path, _): &&(PathBuf, usize)| {
+                maps.iter()
+                    .any(|map| matches!(&map.pathname, MMapPath::Path(other) if other == path))
+            };
+            self.surviving_file =
+                self.surviving_file.take().or(files.iter().find(is_mapped).cloned());
+            true
+        });
     }
 
     /// All accesses of the boot that has ended must have been collected.
     pub fn add_power_loss(&mut self, index: usize) {
         self.nodes_by_mount.retain(|_, node| *node != index);
-        self.written_files.values_mut().for_each(|file| file.1 |= file.0 == index);
+        let files = self.written_files.values_mut().filter(|it| it.nodes.contains(index));
+        files.for_each(|writers| _ = writers.unpowered_node.get_or_insert(index));
     }
+}
+
+fn is_runtime_file(path: &Path) -> bool {
+    let mut names = path.iter().map(|name| name.to_string_lossy());
+    names.any(|name| RUNTIME_DIRECTORIES.iter().any(|prefix| name.starts_with(prefix)))
 }

@@ -153,6 +153,11 @@ impl RegisterHistory {
         (!successes.clone().any(|effect| effect.writes)).then_some("write or cas")
     }
 
+    /// Yields what each operation in progress does.
+    pub fn iter_open_calls(&self) -> impl Iterator<Item = LineEffect> {
+        self.open_calls.values().map(|(key, index)| self.calls_by_key[key][*index].to_effect())
+    }
+
     /// `number` counts from 1.
     pub fn get_line(&self, number: usize) -> String {
         let line = self.text.split(|byte| *byte == b'\n').nth(number - 1).unwrap_or_default();
