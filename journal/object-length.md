@@ -30,6 +30,12 @@ Between the steps of either kind, the object is shorter than the saved size. A w
 to 1 s first. The mount that caused the difference does not wait. An object of a file without blocks is extended instead: its truncations begin in the service, and
 release 0.2 could leave such an object short when it ended between creating and extending it. A new object now gets its name only at its full length.
 
+## The differential test
+
+tests/reproducers/data/overlapping-changes-under-faults.py compares overlapping changes of three mounts with the set of contents that any order of them can leave. A
+stalled flush holds the calls between their two steps while it kills a mount or cuts the shard's power. It also has refused extensions, a permanent local writer, a power
+loss of the data directory and an eviction. The previous release failed it with each of the seeds 1 to 3, in a round without a fault. A second script runs it on NFS 4.2 and Linux 6.1.
+
 ## Caches
 
 | Cache | Validation |

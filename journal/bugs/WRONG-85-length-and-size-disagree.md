@@ -7,6 +7,9 @@ directory, appends were misplaced and deleted bytes returned.
 
 **Fix.** The object's length is the size, and the others are copies that each `open` and lock validates. [The design](../object-length.md) has the rules.
 
+A second tester found that a killed writer of a sparse file left its block count at 0, so that `tar --sparse` archived zeros. That difference is now repaired
+too.
+
 **Cost.** A truncation that removes bytes syncs the object, and each `stat` of an open file measures it.
 
-**Test.** The five scripts with this id in tests/reproducers/data and tests/reproducers/features.
+**Test.** The scripts with this id in tests/reproducers/data and tests/reproducers/features.

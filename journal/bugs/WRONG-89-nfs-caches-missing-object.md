@@ -7,6 +7,10 @@
 **Fix.** After `ENOENT` on a network filesystem, each call on an object fetches the attributes of its bucket from the server, and those of `objects` if the
 bucket is missing too. It then tries again. That includes the collector's removal, which could leak an object.
 
+A second tester showed that on version 3 the bucket's times can miss a change within their unit. Before it fails with `EIO`, the mount now tries to create a
+symlink of the object's name. That always reaches the server, and `EEXIST` drops the cached lookup. If the object is really lost, the mount removes the symlink
+again (tests/reproducers/public/nfs3-cached-missing-object-gives-eio.py).
+
 **Cost.** On NFS, the `open` of a file without an object needs one to three further round trips.
 
 **Test.** tests/reproducers/public/nfs-cached-missing-object-gives-eio.py

@@ -58,7 +58,8 @@ impl Arguments {
                 DataDirectory::adopt(path, &client, cluster_id).await.map_err(describe_error)?;
             }
             let directory = DataDirectory::open(path, &client, cluster_id).await;
-            let collector = Collector::new(Arc::new(directory.map_err(describe_error)?), &client);
+            let directory = Arc::new(directory.map_err(describe_error)?);
+            let collector = Collector::new(Arc::clone(&directory), &client);
             let mut removed_count = collector.catch_up().await?;
             if !matches!(self.command, Command::Collect { scan: false, .. }) {
                 removed_count += collector.scan_objects().await?;
@@ -66,6 +67,11 @@ impl Arguments {
                 eprintln!("warning: {GAP_WARNING}");
             }
             println!("deleted the contents of {removed_count} files");
+            if let Command::Adopt { .. } = self.command
+                && let changed_count @ 1.. = directory.save_sizes(&client).await?
+            {
+                println!("corrected the sizes of {changed_count} files");
+            }
             Ok(Exit::Success)
         })
     }

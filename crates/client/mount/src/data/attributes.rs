@@ -18,6 +18,16 @@ use crate::state::MountState;
 pub(super) const MAX_CLOCK_TICK: Duration = Duration::from_millis(20);
 
 impl ObjectStatus {
+    /// Whether the service's attributes `saved` lack a change of the object that matters to readers.
+    pub fn differs_from(&self, saved: &Attributes) -> bool {
+        self.length != saved.size || self.has_unsaved_blocks(saved)
+    }
+
+    /// Archivers skip the contents of a file without blocks.
+    pub fn has_unsaved_blocks(&self, saved: &Attributes) -> bool {
+        saved.block_count() == 0 && self.block_count > 0 && self.length > 0
+    }
+
     /// Whether the last change was one of the mtime alone. A write or a truncation makes both times equal.
     pub fn has_explicit_mtime(&self) -> bool {
         self.mtime != self.ctime
@@ -61,7 +71,7 @@ impl WriteLog {
         if self.has_unreported_writes() {
             attributes.mtime = self.find_mtime(&status).unwrap_or(status.mtime);
             attributes.ctime = attributes.ctime.max(self.last_write_time);
-        } else if status.length == attributes.size {
+        } else if !status.differs_from(&attributes) {
             return attributes;
         }
         let saved_count = attributes.device.min(to_block_count(status.length));
@@ -92,7 +102,7 @@ impl MountState {
             if is_in_use { self.measure_for_reply(&file, &attributes).await } else { None };
         let writes = file.lock_state().writes;
         let reply = writes.apply(attributes, status, request_time);
-        if reply.size != attributes.size {
+        if status.is_some_and(|status| status.differs_from(&attributes)) {
             self.record_size_mismatch(&file, attributes.ctime);
         }
         Attributes { size: self.prepare_reply_size(&file, reply.size, usage).await, ..reply }

@@ -12,7 +12,8 @@ use flushline_client::{
 };
 use flushline_protocol::{CURSOR_SHARD, ClusterId};
 use rustix::fs::{
-    AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, mkdirat, openat, unlinkat, utimensat,
+    AtFlags, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, mkdirat, openat, symlinkat, unlinkat,
+    utimensat,
 };
 use serde::{Deserialize, Serialize};
 
@@ -222,6 +223,16 @@ impl DataDirectory {
 
     pub(super) fn open_object(&self, inode: InodeId) -> io::Result<Option<File>> {
         self.run_on_object(inode, |path| self.open_object_with(path, OFlags::empty()))
+    }
+
+    /// Makes the next call on the object of `inode` ask the server, even if the times of its bucket are too coarse to
+    /// show its creation, as they can be with NFS version 3. Only an exclusive creation bypasses a cached failed lookup.
+    pub(super) fn discard_failed_lookup(&self, inode: InodeId) -> io::Result<()> {
+        let path = format_object_path(inode);
+        if self.kind == FilesystemKind::Nfs && symlinkat(".", &self.objects, &path).is_ok() {
+            unlinkat(&self.objects, &path, AtFlags::empty())?;
+        }
+        Ok(())
     }
 
     pub(super) fn measure_object(&self, inode: InodeId) -> io::Result<Option<ObjectStatus>> {

@@ -194,6 +194,15 @@ impl DataFile {
         self.get_open_object().map_or_else(|| self.open_object(), |object| Ok(Some(object)))
     }
 
+    /// For a file with blocks. Another mount creates the object before it reports any.
+    pub(super) fn require_object(&self) -> io::Result<Arc<Object>> {
+        if let Some(object) = self.find_object()? {
+            return Ok(object);
+        }
+        self.directory.discard_failed_lookup(self.inode)?;
+        self.find_object()?.ok_or_else(|| self.report_missing_data())
+    }
+
     /// Like [`Self::find_object`], but later reads get what other machines have flushed.
     pub(super) fn revalidate_object(&self) -> io::Result<Option<Arc<Object>>> {
         if self.directory.kind == FilesystemKind::Other {

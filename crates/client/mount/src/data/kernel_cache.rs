@@ -243,7 +243,7 @@ impl MountState {
         };
         let Some(mut status) = self.run_short_call(measure).await? else { return Ok(None) };
         let saved = self.update_node(file.get_node(), |node| node.last_attributes)?;
-        if status.length != saved.size {
+        if status.differs_from(&saved) {
             self.record_size_mismatch(file, saved.ctime);
         }
         if status.length < saved.size

@@ -3,6 +3,7 @@
 //! Each regular file that has been written has one *object* there, which is named by its inode id. Reads and
 //! writes go straight to the object. Its length is the file's size, of which the service and the kernel have copies.
 
+mod adoption;
 mod appends;
 mod attributes;
 mod blocking;

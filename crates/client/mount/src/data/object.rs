@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use flushline_client::{FileTime, to_block_count};
-use rustix::fs::{AtFlags, FallocateFlags, SeekFrom, StatxFlags, StatxTimestamp, statx};
+use rustix::fs::{AtFlags, FallocateFlags, FileType, SeekFrom, StatxFlags, StatxTimestamp, statx};
 use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::{Resource, getrlimit};
 use tokio::runtime::Handle;
@@ -62,12 +62,18 @@ pub(super) struct ObjectStatus {
 pub(super) fn read_status(parent: impl AsFd, path: &str) -> io::Result<ObjectStatus> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
     let status = statx(parent, path, flags, StatxFlags::BASIC_STATS)?;
+    if FileType::from_raw_mode(status.stx_mode.into()) == FileType::Symlink {
+        // It is the probe of `discard_failed_lookup`.
+        return Err(io::ErrorKind::NotFound.into());
+    }
     let convert_time = |time: StatxTimestamp| {
         FileTime(time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into()))
     };
+    // ZFS counts one sector for the inode of a hole.
+    let sector_count = if status.stx_blocks > 1 { status.stx_blocks } else { 0 };
     Ok(ObjectStatus {
         length: status.stx_size,
-        block_count: to_block_count(status.stx_blocks.saturating_mul(512)),
+        block_count: to_block_count(sector_count.saturating_mul(512)),
         mtime: convert_time(status.stx_mtime),
         ctime: convert_time(status.stx_ctime),
     })

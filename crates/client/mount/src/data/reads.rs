@@ -29,12 +29,12 @@ impl MountState {
             return Ok(Contents::Object(object));
         }
         let attributes = self.fetch_attributes(file.get_node()).await?;
-        // Another mount creates the object before it changes the size or reports blocks.
-        match find_object().await? {
-            Some(object) => Ok(Contents::Object(object)),
-            None if attributes.block_count() > 0 => Err(file.report_missing_data().into()),
-            None => Ok(Contents::Hole { size: attributes.size }),
+        if attributes.block_count() > 0 {
+            let file = Arc::clone(file);
+            return Ok(Contents::Object(self.run_blocking(move || file.require_object()).await?));
         }
+        // Another mount creates the object before it changes the size.
+        Ok(find_object().await?.map_or(Contents::Hole { size: attributes.size }, Contents::Object))
     }
 
     pub fn serve_read(

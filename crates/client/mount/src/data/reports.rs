@@ -99,7 +99,7 @@ impl MountState {
         let count = &mut *file.truncation_count.lock().await;
         let mut remaining = None;
         if let Some(saved) = ignore_missing(self.fetch_attributes(file.get_node()).await)?
-            && self.measure_object(file).await?.is_some_and(|status| status.length != saved.size)
+            && self.measure_object(file).await?.is_some_and(|status| status.differs_from(&saved))
         {
             if saved.ctime == mismatch.ctime {
                 self.reconcile_size(file, count, Some(saved), ExcessCause::Unknown).await?;
@@ -164,7 +164,7 @@ impl MountState {
                 return discard_writes(file, write_count).map(|()| None);
             };
             let is_outdated = |saved: &Attributes| match reported {
-                None => status.length > saved.size,
+                None => status.length > saved.size || status.has_unsaved_blocks(saved),
                 // The report may have replaced an mtime that another mount has set meanwhile.
                 Some(reported) => status.has_explicit_mtime() && status.mtime != reported.mtime,
             };

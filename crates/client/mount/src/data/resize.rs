@@ -46,11 +46,8 @@ impl MountState {
         file: &Arc<DataFile>,
         discards_data: bool,
     ) -> Result<Arc<Object>, DataError> {
-        let find_object = || {
-            let file = Arc::clone(file);
-            self.run_short_call(move || file.find_object())
-        };
-        if let Some(object) = find_object().await? {
+        let found = Arc::clone(file);
+        if let Some(object) = self.run_short_call(move || found.find_object()).await? {
             return Ok(object);
         }
         let mut attributes = self.fetch_attributes(file.get_node()).await?;
@@ -60,8 +57,8 @@ impl MountState {
             attributes = self.fetch_attributes(file.get_node()).await?;
         }
         if attributes.block_count() > 0 && !discards_data {
-            // Another mount creates the object before it reports blocks.
-            return Ok(find_object().await?.ok_or_else(|| file.report_missing_data())?);
+            let file = Arc::clone(file);
+            return Ok(self.run_blocking(move || file.require_object()).await?);
         }
         let (file, length) = (Arc::clone(file), if discards_data { 0 } else { attributes.size });
         Ok(self.run_blocking(move || file.create_object(length)).await?)
