@@ -1,5 +1,4 @@
 # Bug: WRONG-117
-# Expected failure: exit code 0 with the name 'resul'
 # Seconds: 2
 # Cores: 0.5
 """A `find -printf` listing whose format ends with a newline is cut inside its last name. `import` accepts the record without its

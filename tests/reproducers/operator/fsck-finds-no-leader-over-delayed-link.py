@@ -1,5 +1,4 @@
 # Bug: OTHER-94
-# Expected failure: has no serving leader
 # Seconds: 15
 # Cores: 0.5
 """The operator's machine has a round trip of 180 ms to a healthy cluster. `cluster status` shows the leader, but fsck gives each

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use flushline_client::{
-    Attributes, Client, Errno, Error, InodeId, LAYOUT_XATTR, LockFamily, LockRange, Mutation, Name,
-    XattrMode,
+    Attributes, Client, Credentials, Errno, Error, InodeId, LAYOUT_XATTR, LockFamily, LockRange,
+    Mutation, Name, XattrMode,
 };
 use fuser::{
     FileHandle, FileType, FopenFlags, INodeNo, InitFlags, IoctlFlags, KernelConfig, LockOwner,
@@ -89,15 +89,22 @@ impl Filesystem {
     }
 
     fn get_mutation_client(&self, request: &Request) -> Result<Client, Error> {
-        let client = self.state.get_client(read_credentials(request)?);
-        Ok(client.with_job(self.state.find_job(request)).with_mutation_scope())
+        Ok(self.get_caller_client(request, read_credentials(request)?)?.with_mutation_scope())
     }
 
     fn get_open_client(&self, request: &Request, access_mask: u8) -> Result<Client, Error> {
-        Ok(self
-            .state
-            .get_client(read_open_credentials(request, access_mask)?)
-            .with_job(self.state.find_job(request)))
+        self.get_caller_client(request, read_open_credentials(request, access_mask)?)
+    }
+
+    fn get_caller_client(
+        &self,
+        request: &Request,
+        mut caller: Credentials,
+    ) -> Result<Client, Error> {
+        if caller.uid == 0 && self.state.has_root_squash() {
+            caller = self.state.find_effective_caller(request).read_squashed_credentials()?;
+        }
+        Ok(self.state.get_client(caller).with_job(self.state.find_job(request)))
     }
 
     fn spawn_empty<T: Send + 'static>(

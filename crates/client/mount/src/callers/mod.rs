@@ -31,9 +31,17 @@ impl From<&Request> for RequestCaller {
 }
 
 impl RequestCaller {
-    /// The result has no supplementary groups if they cannot be read.
+    /// For a node with root squash, where the groups of uid 0 matter too.
+    pub fn read_squashed_credentials(self) -> Result<Credentials, Error> {
+        Ok(Credentials { groups: read_status(self.thread)?.list_groups(), ..self.to_credentials() })
+    }
+
+    /// Like [`Self::read_squashed_credentials`], with only the groups that can be read and sent.
     pub fn read_available_credentials(self) -> Credentials {
-        read_caller(self).map_or_else(|_| self.to_credentials(), |(credentials, _)| credentials)
+        let mut credentials =
+            self.read_squashed_credentials().unwrap_or_else(|_| self.to_credentials());
+        credentials.groups.truncate(MAX_GROUP_COUNT);
+        credentials
     }
 
     /// Whether a capability of the caller may override the permissions of some inode.

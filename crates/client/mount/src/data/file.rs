@@ -13,6 +13,7 @@ use super::DataDirectory;
 use super::appends::SplitCall;
 use super::kernel_cache::{DataVersion, KernelCache};
 use super::object::{FilesystemKind, Object, ObjectStatus};
+use super::privileges::PrivilegeLog;
 use super::reports::SizeMismatch;
 use super::sync::ErrorLog;
 use crate::convert::{to_inode, to_node};
@@ -57,6 +58,7 @@ pub(super) struct FileState {
     pub size_mismatch: Option<SizeMismatch>,
     pub split_call: Option<SplitCall>,
     pub writes: WriteLog,
+    pub privileges: PrivilegeLog,
     pub errors: ErrorLog,
     pub kernel_cache: KernelCache,
 }

@@ -13,6 +13,7 @@ mod directory;
 mod file;
 mod kernel_cache;
 mod object;
+mod privileges;
 mod reads;
 mod reports;
 mod requests;

@@ -11,6 +11,7 @@ use flushline_client::{
     Attributes, Errno, Error, Failure, FileTime, Operation, SizeReport, to_file_time,
 };
 use fuser::INodeNo;
+use futures_util::future::join;
 
 use super::object::ObjectStatus;
 use super::{DataError, DataFile};
@@ -151,7 +152,10 @@ impl MountState {
         let writes = file.lock_state().writes;
         let mut write_count = writes.has_unreported_writes().then_some(writes.write_count);
         if write_count.is_some() {
-            self.flush_object(file).await?;
+            let (flush, removal) =
+                join(self.flush_object(file), self.remove_privileges(file)).await;
+            flush?;
+            removal?;
         } else if saved.is_none() {
             saved = Some(self.fetch_attributes(file.get_node()).await?);
         }

@@ -215,6 +215,7 @@ impl MountState {
             if !is_root || state.get_restricted_truncation_client(&root, thread, false)?.is_some() {
                 state.clear_set_id_bits(node).await?;
             }
+            file.lock_state().privileges.record_write(false);
             state.allocate_data(&file, flags, offset, length, permit).await
         };
         self.spawn_data_request(request, reply, task, move |reply, ()| {

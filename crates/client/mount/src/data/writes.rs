@@ -4,18 +4,16 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flushline_client::{AttributeChanges, FileTime, Operation};
+use flushline_client::FileTime;
 use fuser::{FileHandle, INodeNo, OpenFlags, ReplyWrite, Request, WriteFlags};
 
 use super::appends::{Placement, WritePosition, WrittenRange};
 use super::object::Object;
 use super::reports::ExcessCause;
 use super::{DataError, DataFile};
-use crate::convert::to_inode;
 use crate::file_locks::ObjectPermit;
-use crate::state::{MountState, ignore_missing};
-
-const SET_ID_BITS: u16 = (libc::S_ISUID | libc::S_ISGID) as u16;
+use crate::operations::attributes::SET_ID_BITS;
+use crate::state::MountState;
 
 /// The way of the bytes through the kernel.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +34,8 @@ struct Write {
     handle: FileHandle,
     mode: WriteMode,
     position: WritePosition,
+    /// Whether the caller lacks `CAP_FSETID`.
+    is_unprivileged: bool,
     clears_set_id: bool,
     /// The file's ctime, if it may have got a `security.capability` that the kernel does not remove.
     capability_check_ctime: Option<FileTime>,
@@ -86,6 +86,7 @@ impl MountState {
         };
         // With `FOPEN_DIRECT_IO` the kernel neither removes `security.capability` nor sends an fsync for `O_DSYNC`.
         let is_direct = mode == WriteMode::Direct;
+        let is_unprivileged = write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
         let write = Write {
             file,
             permit,
@@ -96,8 +97,8 @@ impl MountState {
                 kernel_offset: offset,
                 has_append_flag: flags.0 & libc::O_APPEND != 0,
             },
-            clears_set_id: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID)
-                && file_mode & SET_ID_BITS != 0,
+            is_unprivileged,
+            clears_set_id: is_unprivileged && file_mode & SET_ID_BITS != 0,
             capability_check_ctime: Some(ctime)
                 .filter(|&it| is_direct && checked_ctime != Some(it)),
             must_sync: is_direct && flags.0 & libc::O_DSYNC != 0,
@@ -213,6 +214,9 @@ impl MountState {
                 object.write_at(permit, offset, data).map(|count| (offset, count))
             }
         };
+        if write.mode != WriteMode::Writeback {
+            file.lock_state().privileges.record_write(write.is_unprivileged);
+        }
         // After a failure too, only a report shows whether a new object belongs to a freed file.
         self.record_write(file, result.as_ref().map_or(0, |(_, count)| *count as u64));
         let (offset, byte_count) = result?;
@@ -262,23 +266,5 @@ impl MountState {
             let (state, node) = (self.clone(), write.file.get_node());
             self.get_runtime().spawn(async move { state.evict_pages(node, offset).await });
         }
-    }
-
-    /// Makes the next write to `node` with `FOPEN_DIRECT_IO` look for `security.capability` again.
-    pub fn reset_capability_check(&self, node: INodeNo) {
-        if let Some(file) = self.find_data_file(node) {
-            file.lock_state().capability_check_ctime = None;
-        }
-    }
-
-    /// The writer may not be the owner, so root does it.
-    pub(super) async fn clear_set_id_bits(&self, node: INodeNo) -> Result<(), DataError> {
-        if self.has_set_id_bits(&self.get_root_client(), node).await? {
-            let (inode, changes) = (to_inode(node), AttributeChanges::default());
-            let operation =
-                Operation::RemoveCapability { inode, changes, is_open: true, is_chown: true };
-            ignore_missing(self.get_root_client().execute(operation).await)?;
-        }
-        Ok(())
     }
 }

@@ -20,6 +20,7 @@ use crate::internal::aliases::get_internal_attributes;
 use crate::state::{MountState, ignore_missing};
 
 pub(crate) const SETGID: u16 = libc::S_ISGID as u16;
+pub(crate) const SET_ID_BITS: u16 = libc::S_ISUID as u16 | SETGID;
 
 /// Checks a call on the copy of a deleted inode, because the kernel's check may precede the last change
 /// of the permissions.
@@ -106,6 +107,9 @@ impl MountState {
             Some(_) => self.get_restricted_truncation_client(client, thread, must_clear_set_id)?,
             None => None,
         };
+        if changes.mode.is_some_and(|mode| mode & SET_ID_BITS != 0) {
+            self.prepare_privilege_grant(node).await?;
+        }
         self.begin_forced_reply(request, node);
         let operation = match changes.size {
             // The kernel has checked the permission of uid 0, and the service must not check the substitute's.
@@ -218,7 +222,7 @@ impl MountState {
         self.check_acl_support(&name)?;
         self.check_root_xattr(client, thread, to_inode(node), &name).await?;
         if name == CAPABILITY_XATTR {
-            self.reset_capability_check(node);
+            self.prepare_privilege_grant(node).await?;
         }
         let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
         // An ACL changes the mode.

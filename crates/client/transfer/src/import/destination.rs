@@ -250,6 +250,8 @@ impl<'a> Destination<'a> {
                 }
             }
             let mut private_root = root.clone();
+            // The directory stays in the project of its parent, like every other entry.
+            private_root.xattrs.remove(flushline_protocol::PROJECT_XATTR);
             private_root.attributes.mode = OWNER_PERMISSIONS;
             crate::limits::copy_mode_to_acl(&mut private_root);
             for (name, value) in private_root.xattrs {

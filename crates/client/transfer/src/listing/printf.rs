@@ -139,7 +139,15 @@ impl PrintfFormat {
                         "expected the line ends of --format, found CR alone".into(),
                     ));
                 }
-                None if self.terminator == b'\n' && buffer.len() <= MAX_RECORD_BYTES => &buffer,
+                None if buffer.len() <= MAX_RECORD_BYTES => {
+                    // Its last field may be cut.
+                    if self.terminator != b'\n' || !matches!(self.parse_record(&buffer), Ok(None)) {
+                        return Err(reject(
+                            "expected a complete record, found the end of the listing".into(),
+                        ));
+                    }
+                    &buffer
+                }
                 None => {
                     return Err(reject(format!(
                         "expected a complete record of at most {MAX_RECORD_BYTES} bytes"

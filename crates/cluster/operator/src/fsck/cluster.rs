@@ -20,8 +20,9 @@ use rayon::prelude::*;
 use crate::fsck::{RecordSource, Report, check_records};
 use crate::verification::{is_rejection, verify_replicas};
 
-/// A stopped server accepts connections but never answers.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A stopped server accepts connections but never answers. This includes the handshakes of a new connection, and
+/// doubles while a shard seems to have no leader.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -58,7 +59,7 @@ pub(super) fn run_on_verified_cluster(
     timeout: Duration,
     check: impl FnOnce(&Topology) -> Result<Report, ClusterError>,
 ) -> Result<Report, ClusterError> {
-    let topology = &refresh_topology(topology, connector);
+    let topology = &refresh_topology(topology, connector, STATUS_TIMEOUT);
     let members =
         (0..topology.shard_count()).flat_map(|shard| topology.list_members(ShardId(shard)));
     let connections = members.filter_map(|member| {
@@ -84,12 +85,15 @@ pub(super) fn run_on_leaders<T>(
     timeout: Duration,
     mut run: impl FnMut(&Leaders) -> Result<T, ClusterError>,
 ) -> Result<T, ClusterError> {
-    let start = read_running_clock();
+    let (start, mut status_timeout) = (read_running_clock(), STATUS_TIMEOUT);
     loop {
-        let topology = &refresh_topology(topology, connector);
+        let topology = &refresh_topology(topology, connector, status_timeout);
         let shards = (0..topology.shard_count()).into_par_iter().map(ShardId);
         let leaders: Result<_, _> =
-            shards.map(|shard| find_leader(topology, connector, shard)).collect();
+            shards.map(|shard| find_leader(topology, connector, shard, status_timeout)).collect();
+        if leaders.is_err() {
+            status_timeout = SCAN_TIMEOUT.min(2 * status_timeout);
+        }
         match leaders.and_then(|leaders| run(&Leaders(leaders))) {
             Err(ClusterError::Call(error)) if is_rejection(&error) => return Err(error.into()),
             Err(_) if read_running_clock() - start < timeout => std::thread::sleep(RETRY_DELAY),
@@ -110,10 +114,10 @@ fn connect_member(
 
 /// Adds the shards that `topology` lacks, whose inodes would seem to be missing. Every server knows a
 /// shard before that holds an inode, so one answer suffices.
-fn refresh_topology(topology: &Topology, connector: &Connector) -> Topology {
+fn refresh_topology(topology: &Topology, connector: &Connector, timeout: Duration) -> Topology {
     let reply = topology.list_replicas().find_map(|(member, _)| {
         let mut connection = connect_member(topology, connector, member)?.ok()?;
-        connection.call(&AdminRequest::GetClusterMap, STATUS_TIMEOUT).ok()
+        connection.call(&AdminRequest::GetClusterMap, timeout).ok()
     });
     let mut topology = topology.clone();
     if let Some(AdminReply::ClusterMap(map)) = reply {
@@ -135,12 +139,13 @@ fn find_leader(
     topology: &Topology,
     connector: &Connector,
     shard: ShardId,
+    timeout: Duration,
 ) -> Result<Leader, ClusterError> {
     let (mut replicas, mut rejection) = (Vec::new(), None);
     let members = topology.list_members(shard);
     for connection in members.filter_map(|member| connect_member(topology, connector, member)) {
         let mut connection = connection?;
-        match connection.call(&AdminRequest::GetStatus { with_details: false }, STATUS_TIMEOUT) {
+        match connection.call(&AdminRequest::GetStatus { with_details: false }, timeout) {
             Ok(AdminReply::Status(status)) => replicas.push((status, connection)),
             Err(error) if is_rejection(&error) => rejection = Some(error),
             _ => {}
