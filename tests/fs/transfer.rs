@@ -347,7 +347,7 @@ fn output_of_find_imports_like_its_tree() {
     for (index, (format, filter)) in [
         (r"%y %m %U %G %s %A@ %T@ %D %i %n %P\0%l\0", "cat"),
         (r"%P|%i|%M|%U|%G|%s|%C@|%T@|%l\n", r"sed '1s/^/\xef\xbb\xbf/; s/$/\r/'"),
-        (r"%i\t%y\t%#m\t%U\t%G\t%s\t%T@\t%P\t%l\n", "head -c -1"),
+        (r"%i\t%y\t%#m\t%U\t%G\t%s\t%T@\t%P\t%l\n", "cat"),
     ]
     .into_iter()
     .enumerate()

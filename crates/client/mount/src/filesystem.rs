@@ -337,9 +337,10 @@ impl fuser::Filesystem for Filesystem {
         }
         let state = self.state.clone();
         let truncation = changes.size.map(|size| (size, state.begin_object_change(id, node)));
-        // Without ACLs, the kernel takes their mask for the permissions of the group.
-        let unchecked_client = (truncation.is_some() && handle.is_none() && !state.has_acls())
-            .then(|| self.get_open_client(request, libc::W_OK as u8));
+        // The kernel's check is not atomic with a change of the group, and nothing could undo the truncation.
+        let unchecked_client =
+            (truncation.is_some() && handle.is_none() && request.uid() != Some(0))
+                .then(|| self.get_open_client(request, libc::W_OK as u8));
         let operation = split_io_error(self.add_object_status(
             usage,
             Box::pin(async move {

@@ -19,13 +19,26 @@ pub(crate) struct AclCheck {
     pub permissions: Permissions,
     /// Whether it is the check of an `open` that has created the file.
     pub is_creation_check: bool,
-    acl_change_count: u32,
+    changes: ChangeCounts,
 }
 
-/// Whether the mode of one of two states can grant what neither does, if it is used with the other's ACL or group.
-pub(super) fn can_mix_states(first: Permissions, second: Permissions) -> bool {
-    (first.mode ^ second.mode) & 0o777 != 0
-        && ((first.mode | second.mode) & ACL_FLAG != 0 || first.gid != second.gid)
+/// Counts the differences between the successive states of an inode. The counts wrap.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ChangeCounts {
+    mode: u32,
+    /// The changes of the mode from or to a state with an ACL.
+    mask: u32,
+    group: u32,
+}
+
+impl ChangeCounts {
+    pub fn record_change(&mut self, old: Permissions, new: Permissions) {
+        let has_new_mode = (old.mode ^ new.mode) & 0o777 != 0;
+        let has_acl = (old.mode | new.mode) & ACL_FLAG != 0;
+        self.mode = self.mode.wrapping_add(has_new_mode.into());
+        self.mask = self.mask.wrapping_add((has_new_mode && has_acl).into());
+        self.group = self.group.wrapping_add((old.gid != new.gid).into());
+    }
 }
 
 impl Kernel {
@@ -37,9 +50,9 @@ impl Kernel {
         is_creation_check: bool,
     ) {
         let node = self.nodes.get_node(to_node(attributes.id));
-        let acl_change_count = node.map_or(0, |node| node.acl_change_count);
+        let changes = node.map(|node| node.changes).unwrap_or_default();
         self.get_call(thread).acl_check =
-            Some(AclCheck { permissions: attributes.into(), is_creation_check, acl_change_count });
+            Some(AclCheck { permissions: attributes.into(), is_creation_check, changes });
     }
 
     /// Returns `None` if a getxattr of the access ACL of `node` by `thread`, which has the user id `uid`, is
@@ -50,21 +63,28 @@ impl Kernel {
         uid: Option<u32>,
         node: INodeNo,
     ) -> Option<AclCheck> {
-        let last = Permissions::from(self.nodes.get_node(node)?.last_attributes);
+        let node = self.nodes.get_node(node)?;
+        let (last, changes) = (Permissions::from(node.last_attributes), node.changes);
         let check = match self.can_follow_walks(thread) {
             true => self.get_call(thread).acl_check.take()?,
-            false => AclCheck { permissions: last, is_creation_check: false, acl_change_count: 0 },
+            // Its getattr may precede any change of a mask.
+            false => AclCheck {
+                permissions: last,
+                is_creation_check: false,
+                changes: ChangeCounts { mask: 0, ..changes },
+            },
         };
         let is_owner = uid == Some(check.permissions.uid) && uid == Some(last.uid);
         (check.permissions.id == last.id && !is_owner).then_some(check)
     }
 
-    /// Whether the kernel may use a mode for `check` that must not be combined with the state `present`.
+    /// Whether the kernel may use a mode for `check` that belongs to another ACL or group than the state `present` has.
     pub fn may_use_other_mode(&mut self, check: &AclCheck, present: Permissions) -> bool {
-        can_mix_states(check.permissions, present)
-            || self.nodes.get_node(to_node(present.id)).is_some_and(|node| {
-                node.acl_change_count != check.acl_change_count
-                    || can_mix_states(node.last_attributes.into(), present)
-            })
+        let Some(node) = self.nodes.get_node(to_node(present.id)) else { return false };
+        let mut changes = node.changes;
+        changes.record_change(check.permissions, present);
+        changes.record_change(node.last_attributes.into(), present);
+        changes.mask != check.changes.mask
+            || changes.mode != check.changes.mode && changes.group != check.changes.group
     }
 }

@@ -11,7 +11,7 @@ use flushline_protocol::DeletedInode;
 use fuser::INodeNo;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::acl_checks::can_mix_states;
+use super::acl_checks::ChangeCounts;
 use super::attribute_copy::AttributeCopy;
 use crate::callers::threads::ThreadId;
 use crate::convert::to_node;
@@ -58,8 +58,8 @@ pub(crate) struct Node {
     pub creator: Option<ThreadId>,
     /// The thread whose next setattr must also remove the file's capability. It holds the inode's lock.
     pub capability_remover: Option<ThreadId>,
-    /// Counts the changes of the mode in `last_attributes` from or to a state with an ACL.
-    pub(super) acl_change_count: u32,
+    /// Those of `last_attributes`.
+    pub(super) changes: ChangeCounts,
     /// Present once a mount with a data directory has used the contents.
     pub data: Option<Arc<DataFile>>,
 }
@@ -80,19 +80,15 @@ impl Node {
             deleted: None,
             creator: None,
             capability_remover: None,
-            acl_change_count: 0,
+            changes: ChangeCounts::default(),
             data: None,
         }
     }
 
     fn record_attributes(&mut self, attributes: Attributes) {
         self.attribute_copy.record_change(&self.last_attributes, &attributes);
-        let last = std::mem::replace(&mut self.last_attributes, attributes);
-        if (last.has_acl() || attributes.has_acl())
-            && can_mix_states(last.into(), attributes.into())
-        {
-            self.acl_change_count = self.acl_change_count.wrapping_add(1);
-        }
+        self.changes.record_change(self.last_attributes.into(), attributes.into());
+        self.last_attributes = attributes;
     }
 }
 

@@ -346,7 +346,14 @@ fn expiry_needs_a_refresh_only_if_it_can_discard_a_change() {
 fn acl_check_notices_a_mode_that_was_recorded_and_replaced() {
     let build = |mode| Attributes { mode, uid: 1, ..build_attributes(FILE) };
     let (plain, with_acl) = (build(0o640), build(0o660 | flushline_protocol::ACL_FLAG));
-    for (intermediate, expected) in [(plain, false), (build(0o660), false), (with_acl, true)] {
+    let other_group = |attributes| Attributes { gid: 9, ..attributes };
+    for (intermediate, expected) in [
+        (plain, false),
+        (build(0o660), false),
+        (other_group(plain), false),
+        (other_group(build(0o660)), true),
+        (with_acl, true),
+    ] {
         let mut kernel = Driver::new().kernel;
         kernel.nodes.record_attributes(plain);
         kernel.begin_acl_check(THREAD, plain, false);

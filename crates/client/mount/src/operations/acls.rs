@@ -65,7 +65,9 @@ impl MountState {
         node: INodeNo,
         check: &AclCheck,
     ) -> Result<Bytes, Error> {
-        for _ in 0..MAX_CHECK_ATTEMPTS {
+        for attempt in 0..MAX_CHECK_ATTEMPTS {
+            // It can wait for a change, so it precedes the read.
+            self.prevent_acl_caching(caller.thread, node, attempt > 0).await;
             let (permissions, mut value) = self.read_checked_state(node, check).await?;
             if value.is_empty()
                 && self.lock_tables().kernel.may_use_other_mode(check, permissions)
@@ -75,16 +77,11 @@ impl MountState {
                 value = Acl::from_mode(permissions.mode).encode();
             }
             // The kernel applies an ACL to the owner and the group of its copy.
-            let uses_owner = !value.is_empty() && self.get_purpose(caller.thread).is_none();
-            let has_other_owner = || {
-                self.update_node(node, |node| {
-                    let last = &node.last_attributes;
-                    uses_owner && (last.uid, last.gid) != (permissions.uid, permissions.gid)
-                })
-            };
-            let is_outdated = has_other_owner()?;
-            self.prevent_acl_caching(caller.thread, node, is_outdated).await;
-            if !is_outdated && !has_other_owner()? {
+            let last = self.update_node(node, |node| node.last_attributes)?;
+            if value.is_empty()
+                || (last.uid, last.gid) == (permissions.uid, permissions.gid)
+                || self.get_purpose(caller.thread).is_some()
+            {
                 return Ok(value);
             }
         }
