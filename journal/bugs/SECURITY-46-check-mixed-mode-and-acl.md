@@ -16,7 +16,10 @@
   - `ESTALE` after a change. The kernel repeats a call only once, and none on a descriptor.
   - Mounting without `default_permissions`. Nothing would check a FIFO or a socket.
 - **Cost:** One more system call of the mount for each check of another user's inode. An `fgetxattr` after an `fstat` and a change of the mode can return three entries instead of `ENODATA`.
-- **What remains (WRONG-125):** The kernel reads the inode's group after the reply, without a lock, as it does on ext4. If the permissions and then the group change while the caller waits for a core,
-  it combines the old permissions with the new group. With a tight cycle of both changes on four cores, 2 to 8 calls of `access` in 0.7 s got a false `EACCES`. The kernel does not
-  report the end of a check, so the mount could only delay every new group by a guessed time. The service checks all other calls again.
+- **A wrong first version:** It waited for a refresh between its read and its reply, which is when changes reach the kernel. A few calls of `access` in each second then combined an old mode with a
+  new group. The wait now precedes the read.
+- **What remains (WRONG-125):** The kernel reads the inode's group after the mount's last reply, without a lock, as it does on ext4. If the mode or the ACL and then the group change while the caller waits for a core,
+  it combines the old permissions with the new group. Callers of the lowest priority on a busy core show that, also without this fix. The kernel does not
+  report the end of a check, so the mount could only delay every new group by a guessed time. That was not built. It affects `access`, `chdir`, FIFOs and sockets. The service checks all other calls again, now
+  also each truncation by path.
 - **Tests:** `mount/acl-removal-lets-group-truncate.py` is the original case. `mount/permission-checks-use-one-state.py` has three sequences of changes on five kinds of mount.

@@ -14,6 +14,7 @@ import errno
 import itertools
 import os
 import time
+from functools import partial
 
 import flushline
 
@@ -24,7 +25,14 @@ GID, OTHER_GID, PROCESS_COUNT, DURATION_S = 2000, 2001, 8, 4
 CHANGES = [{"mode": 0o677}, {"gid": GID if IS_CONTROL else OTHER_GID}, {"gid": GID}, {"mode": 0o670}]
 
 
-def detect_refusal(directory, deadline):
+def detect_refusal(directory, deadline, index):
+    """The last process only occupies a core, on which all others but the first run with a low priority."""
+    if index:
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+    if index == PROCESS_COUNT - 1:
+        while time.monotonic() < deadline:
+            pass
+    os.nice(19 if index else 0)
     os.chdir(directory)
     set_user(1001, [GID])
     is_refused = False
@@ -40,7 +48,7 @@ def detect_bug():
         inode = client.create("/s0/file").id
         client.setattr(inode, gid=GID, mode=0o670)
         deadline = time.monotonic() + DURATION_S
-        pids = [cluster.start_child(lambda: detect_refusal(directory, deadline)) for _ in range(PROCESS_COUNT)]
+        pids = [cluster.start_child(partial(detect_refusal, directory, deadline, index)) for index in range(PROCESS_COUNT)]
         for change in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.cycle(CHANGES)):
             client.setattr(inode, **change)
         exit_codes = list(map(cluster.wait_for_child, pids))

@@ -1,6 +1,6 @@
 # Bug: SECURITY-46
 # Race: a change arrives between the getattr and the getxattr of one permission check
-# Seconds: 25
+# Seconds: 40
 # Cores: 2
 """Several processes of one user call `access` on an inode, while another client takes it through a sequence of states.
 
