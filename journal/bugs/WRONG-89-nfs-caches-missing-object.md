@@ -11,6 +11,9 @@ A second tester showed that on version 3 the bucket's times can miss a change wi
 symlink of the object's name. That always reaches the server, and `EEXIST` drops the cached lookup. If the object is really lost, the mount removes the symlink
 again (tests/reproducers/public/nfs3-cached-missing-object-gives-eio.py).
 
+**Still open.** By the code, a node that may not write the directory cannot create that symlink. On version 3 it can keep the `EIO` until the bucket changes again, unless its
+NFS mount has `lookupcache=positive`.
+
 **Cost.** On NFS, the `open` of a file without an object needs one to three further round trips.
 
 **Test.** tests/reproducers/public/nfs-cached-missing-object-gives-eio.py

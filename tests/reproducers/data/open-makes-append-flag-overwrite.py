@@ -1,6 +1,6 @@
 # Bug: LOSS-67
 # Seconds: 8
-# Cores: 3
+# Cores: 4
 """While a process opens a file, `pwritev2(RWF_APPEND)` on its mount overwrites the records that another mount has appended.
 
 Expected: the file has each record. With --control no process opens the file meanwhile.
@@ -11,7 +11,7 @@ import os
 from data_helpers import read_file, start_data_mounts, write_file
 from reproducer import IS_CONTROL, run_reproducer
 
-RECORD_COUNT = 4000
+RECORD_COUNT = 10_000
 
 
 def main():

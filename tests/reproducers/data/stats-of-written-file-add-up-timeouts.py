@@ -14,7 +14,7 @@ from data_helpers import start_data_mounts
 from mount_support import try_call
 from reproducer import IS_CONTROL, run_reproducer
 
-TIMEOUT_S, CALL_COUNT = 2, 16
+TIMEOUT_S, CALL_COUNT = 2, 8
 
 
 def main():
@@ -36,7 +36,7 @@ def main():
         durations_s = sorted(ThreadPoolExecutor(CALL_COUNT).map(measure_stat, range(CALL_COUNT)))
         cluster.inject_fault("resume", 1)
         print(f"{durations_s}: the slowest stat took {durations_s[-1]} s with --timeout {TIMEOUT_S}")
-        return durations_s[-1] > CALL_COUNT / 2 * TIMEOUT_S
+        return durations_s[-1] > 3 * TIMEOUT_S
 
 
 run_reproducer(main)

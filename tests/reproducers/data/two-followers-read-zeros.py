@@ -1,6 +1,6 @@
 # Bug: WRONG-88
 # Seconds: 8
-# Cores: 3
+# Cores: 4
 """Processes that follow a log of another mount read zero bytes that nobody has written.
 
 Expected: only the byte `x`. With --control there is one follower.
@@ -12,7 +12,7 @@ import time
 from data_helpers import read_file, start_data_mounts, write_file
 from reproducer import IS_CONTROL, run_reproducer
 
-DURATION_S = 4
+DURATION_S = 6
 
 
 def main():

@@ -1,6 +1,6 @@
 # Bug: LOSS-69
 # Guest: it needs the NFS server and client of the kernel
-# Seconds: 100
+# Seconds: 120
 # Cores: 2
 """Three mounts with separate NFS clients change shared files at once, through stalls, kills, refusals, an eviction and power losses.
 

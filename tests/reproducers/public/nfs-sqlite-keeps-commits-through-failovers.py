@@ -1,6 +1,6 @@
 # Bug: LOSS-69
 # Guest: it needs the NFS server and client of the kernel
-# Seconds: 60
+# Seconds: 90
 # Cores: 2
 """With the data directory on NFS, SQLite connections on three mounts lose each other's commits.
 

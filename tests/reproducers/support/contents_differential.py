@@ -258,6 +258,8 @@ class DifferentialTest:
         name, (_, holder, successor) = NAMES[1], self.hosts
         holder.run_call("set_lock", name, fcntl.LOCK_EX)
         holder.mount.process.send_signal(signal.SIGSTOP)
+        # Until every thread has stopped, one could serve the write before the eviction.
+        os.waitid(os.P_PID, holder.mount.process.pid, os.WSTOPPED)
         holder.start_call("write_kept_file", name, Change("write", 0, b"evicted"))
         self.cluster.run_command(f"cluster evict --client {holder.mount.get_client_id()}")
         change = Change("write", 0, b"successor")
