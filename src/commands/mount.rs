@@ -23,9 +23,9 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
     // Without a lease, it saves a third of the round trips in the path walks of users who do not own the directories
-    // (journal/bugs/SECURITY-46-check-mixed-mode-and-acl.md). It is off because `setfacl` and `getfacl` then fail;
+    // (journal/bugs/SECURITY-46-check-mixed-mode-and-acl.md). It is off because `setfacl` then fails;
     // turn it on where no ACL is used.
-    /// Refuse the calls that read or change ACLs, which speeds up paths. Existing ACLs still decide access
+    /// Refuse changes of ACLs, and read one less often, which speeds up paths. Existing ACLs still decide access
     #[arg(long)]
     no_acls: bool,
     /// Send every read to the service instead of caching under leases, so that no result depends on this machine's clock

@@ -3,7 +3,7 @@
 # Cores: 1
 """An ACL denies one user everything on a FIFO, a directory and a file that all others may use. The mount has `--no-acls`.
 
-Expected (acls.md): the open of the FIFO, `chdir` and `access` fail for that user alone, and the mount refuses calls for ACLs.
+Expected (acls.md): the open of the FIFO, `chdir` and `access` fail for that user alone, and the mount refuses changes of ACLs.
 With --control the mount lacks that option.
 """
 
@@ -35,8 +35,7 @@ def detect_bug():
         os.mknod(f"{directory}/file")
         for command in "chmod 777", f"setfacl -m u:{DENIED_UID}:---":
             cluster.run_command(f"fs {command} /s0/fifo /s0/directory /s0/file")
-        for call in os.getxattr, os.removexattr:
-            assert IS_CONTROL or try_call(call, f"{directory}/file", "system.posix_acl_access") == "ENOTSUP"
+        assert IS_CONTROL or try_call(os.removexattr, f"{directory}/file", "system.posix_acl_access") == "ENOTSUP"
         pids = [cluster.start_child(partial(count_successes, directory, uid)) for uid in (DENIED_UID, OTHER_UID)]
         return list(map(cluster.wait_for_child, pids)) != [0, 3]
 

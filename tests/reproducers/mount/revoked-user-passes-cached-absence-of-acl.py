@@ -4,8 +4,8 @@
 # Cores: 2
 """A user truncates a file in a call that begins after another client has denied it access by the file's first ACL.
 
-Other processes have seen the file without an ACL. For 10 ms the mount answers their request for the ACL with `ENODATA`, and
-the kernel caches that for all processes. They use `fstat` and `fgetxattr`, which send the same requests as a permission check.
+Other processes have seen the file without an ACL. Their request for the ACL must not leave an outdated `ENODATA`
+in the kernel's cache, which all processes share. They use `fstat` and `fgetxattr`, which send the same requests as a permission check.
 Expected (client.md, `flushline mount`): the call sees the completed change, and gives `EACCES`.
 With --control the other processes omit the `fgetxattr`.
 """

@@ -45,6 +45,7 @@ def detect_bug():
         for index, (privilege, uid, flags, is_earlier) in enumerate(cases):
             path, other_path = (f"{mount}/s0/{index}" for mount in mounts)
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | flags)
+            os.fchmod(descriptor, 0o777)
             write_as_user(descriptor, uid)
             os.fsync(descriptor)
             if is_earlier:

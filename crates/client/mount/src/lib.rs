@@ -39,7 +39,7 @@ const MAX_THREAD_COUNT: usize = 16;
 pub struct MountOptions {
     /// Where file contents are. Without it, files hold no data.
     pub data_directory: Option<Arc<DataDirectory>>,
-    /// Whether programs can read and change ACLs. Permission checks always use them.
+    /// Whether programs can change ACLs, and always read the present ones. Permission checks always use them.
     pub has_acls: bool,
     /// That of the client. It also limits a wait behind another call that holds a lock of the kernel.
     pub operation_timeout: Duration,

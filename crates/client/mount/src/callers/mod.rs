@@ -7,7 +7,7 @@ pub mod write_calls;
 
 use std::io;
 
-use flushline_client::{Credentials, Error, Failure};
+use flushline_client::{Credentials, Error, Failure, Permissions};
 use flushline_protocol::MAX_GROUP_COUNT;
 use fuser::Request;
 
@@ -47,6 +47,16 @@ impl RequestCaller {
     /// Whether a capability of the caller may override the permissions of some inode.
     pub fn may_override_permissions(self) -> Result<bool, Error> {
         Ok(self.uid == Some(0) || read_status(self.thread)?.has_permission_override(true))
+    }
+
+    /// Whether the caller is known to own both inodes or neither, and to be in both groups or neither.
+    pub fn has_same_class(self, first: Permissions, second: Permissions) -> Result<bool, Error> {
+        let (credentials, status) = (self.to_credentials(), read_status(self.thread)?);
+        let is_member = |gid| credentials.gid == gid || status.list_groups().contains(&gid);
+        Ok((credentials.uid == first.uid) == (credentials.uid == second.uid)
+            && (first.gid == second.gid
+                || status.has_fsuid(credentials.uid)
+                    && is_member(first.gid) == is_member(second.gid)))
     }
 
     /// Whether the caller is root with `CAP_DAC_OVERRIDE` over every inode, so that no ACL affects its access.

@@ -15,10 +15,11 @@ use crate::kernel::AclCheck;
 use crate::state::{MountState, ignore_missing};
 
 /// For a permission check of an inode whose owner or group keeps changing.
-const MAX_CHECK_ATTEMPTS: usize = 8;
+const MAX_CHECK_ATTEMPTS: usize = 32;
+const GROUP_MASK: u16 = libc::S_IRWXG as u16;
 
 impl MountState {
-    /// Fails if the extended attribute `name` is an ACL, and this mount refuses the calls for those.
+    /// Fails if the extended attribute `name` is an ACL, and this mount refuses to change those.
     pub fn check_acl_support(&self, name: &[u8]) -> Result<(), Errno> {
         if ACL_XATTRS.contains(&name) && !self.has_acls() { Err(Errno::EOPNOTSUPP) } else { Ok(()) }
     }
@@ -42,7 +43,7 @@ impl MountState {
         let check = (name == ACCESS_ACL_XATTR)
             .then(|| self.lock_tables().kernel.take_acl_check(thread, caller.uid, node));
         let Some(check) = check.flatten() else {
-            self.check_acl_support(&name)?;
+            // It is never refused, because overlayfs reads an ACL for its own check without a getattr.
             let result = self.get_xattr(&self.get_root_client(), node, name).await;
             self.prevent_acl_caching(thread, node, false).await;
             return result;
@@ -69,7 +70,8 @@ impl MountState {
             // It can wait for a change, so it precedes the read.
             self.prevent_acl_caching(caller.thread, node, attempt > 0).await;
             let (permissions, mut value) = self.read_checked_state(node, check).await?;
-            if value.is_empty()
+            // Linux ignores an ACL whose mask is empty.
+            if (value.is_empty() || permissions.mode & GROUP_MASK == 0)
                 && self.lock_tables().kernel.may_use_other_mode(check, permissions)
                 && !caller.overrides_all_permissions()?
             {
@@ -81,6 +83,7 @@ impl MountState {
             if value.is_empty()
                 || (last.uid, last.gid) == (permissions.uid, permissions.gid)
                 || self.get_purpose(caller.thread).is_some()
+                || caller.has_same_class(last.into(), permissions)?
             {
                 return Ok(value);
             }
@@ -95,7 +98,7 @@ impl MountState {
         node: INodeNo,
         check: &AclCheck,
     ) -> Result<(Permissions, Bytes), Error> {
-        // Without calls for ACLs, the instant of the getattr is part of the same call.
+        // The getattr of a permission check is part of the same call. The option accepts an older state for `fgetxattr`.
         if !self.has_acls()
             && check.permissions.mode & ACL_FLAG == 0
             && !self.lock_tables().kernel.may_use_other_mode(check, check.permissions)
