@@ -16,6 +16,6 @@ test `inconclusive`; a log that nobody reads does not. The timeouts stop for as 
 **Limits.** State that is only in the names of files, or on NFS or FUSE, is not seen. A crash test has no such rule, because its workload may rightly keep
 the expected values outside its disks.
 
-**Found in the fix,** by an independent tester: a mapping raises no read event, only the first writer of a file was kept, and the timeout of one attempt
-stayed wall time, so a starved `read` was killed each time. The tests are `harness/mapped-outside-state-passes.py`, `harness/second-writer-of-outside-file-passes.py` and
+**Found in the fix,** by an independent tester: a mapping raises no event, so each check now lists the mappings of the nodes; only the first writer of a file was kept, and the timeout of one attempt
+stayed wall time, so a starved `read` was killed each time. The tests are `harness/mapped-write-to-dirty-outside-page-passes.py`, `harness/mapped-outside-state-passes.py`, `harness/second-writer-of-outside-file-passes.py` and
 `harness/starved-read-is-a-violation.py`.

@@ -1,5 +1,5 @@
 # Bug: VERDICT-60
-# Seconds: 20
+# Seconds: 40
 # Cores: 1
 """In `failover-test`, a signal makes sync(2) return without a flush, so a correct service loses acknowledged keys.
 

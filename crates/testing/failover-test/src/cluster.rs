@@ -268,8 +268,7 @@ impl<'a> Cluster<'a> {
             return Ok(());
         }
         let machines = self.nodes.iter().flat_map(|node| &node.boot).map(|boot| &boot.machine);
-        let paths = (machines.chain([&self.client.machine]))
-            .map(|machine| format!("/proc/{}/root/proc", machine.get_pid()).into());
+        let paths = (machines.chain([&self.client.machine])).map(Machine::get_proc_path);
         let elapsed = std::mem::take(&mut self.unsampled_time);
         let starved_time = self.starvation_monitor.measure_starvation(paths, elapsed);
         self.undisturbed_time += elapsed - starved_time;
@@ -469,8 +468,10 @@ impl<'a> Cluster<'a> {
         }
         // A loss is the more useful finding, and may be what stalls the workload.
         self.check_keys()?;
-        if self.active_faults.is_empty() {
-            self.outside_files.iter_mut().for_each(OutsideFiles::inspect_mappings);
+        if let Some(files) = self.outside_files.as_mut().filter(|_| self.active_faults.is_empty()) {
+            for node in &mut self.nodes {
+                files.inspect_mappings(node.index, &node.get_boot().machine.get_proc_path());
+            }
         }
         let Some(Stall { activity, is_attempted }) = self.client.find_stall(&progress) else {
             return Ok(());

@@ -76,6 +76,11 @@ impl Machine {
         self.child.id()
     }
 
+    /// Returns the procfs that has the machine's processes.
+    pub fn get_proc_path(&self) -> PathBuf {
+        format!("/proc/{}/root/proc", self.get_pid()).into()
+    }
+
     fn send_line(&mut self, line: &str) -> anyhow::Result<()> {
         let result = self.socket.get_ref().write_all(format!("{line}\n").as_bytes());
         result.or_else(|_| self.report_exit())

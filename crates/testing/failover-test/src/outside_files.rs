@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use nix::sys::fanotify::{EventFFlags, Fanotify, FanotifyEvent, InitFlags, MarkFlags, MaskFlags};
-use procfs::process::{MMapPath, Process};
+use procfs::process::{MMPermissions, MMapPath, Process, all_processes_with_root};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
 use crate::node_set::NodeSet;
@@ -41,8 +41,6 @@ pub struct OutsideFiles {
     /// The node of each watched mount. Each machine has its own copies of the mounts.
     nodes_by_mount: HashMap<u64, usize>,
     written_files: HashMap<FileId, Writers>,
-    /// The processes that have opened a file after the power loss of its writer, with that file and writer.
-    openers: HashMap<i32, BTreeSet<(PathBuf, usize)>>,
     /// The first file that was read after the power loss of its writer, and that writer.
     pub surviving_file: Option<(PathBuf, usize)>,
 }
@@ -52,12 +50,11 @@ impl OutsideFiles {
         let flags = InitFlags::FAN_CLOEXEC | InitFlags::FAN_NONBLOCK;
         let file_flags =
             EventFFlags::O_CLOEXEC | EventFFlags::O_NONBLOCK | EventFFlags::O_LARGEFILE;
-        let (nodes_by_mount, written_files, openers, surviving_file) = Default::default();
+        let (nodes_by_mount, written_files, surviving_file) = Default::default();
         Ok(Self {
             fanotify: Fanotify::init(flags, file_flags)?,
             nodes_by_mount,
             written_files,
-            openers,
             surviving_file,
         })
     }
@@ -73,7 +70,7 @@ impl OutsideFiles {
                 !["fuse", "nfs", "autofs"].iter().any(|it| mount.fs_type.starts_with(it));
             if is_local && !ignored.any(|path| mount.mount_point.starts_with(path)) {
                 let path = Path::new(".").join(mount.mount_point.strip_prefix("/")?);
-                let mask = MaskFlags::FAN_OPEN | READ_EVENTS | WRITE_EVENTS;
+                let mask = READ_EVENTS | WRITE_EVENTS;
                 let flags = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_MOUNT;
                 // It fails for a mount that another one covers.
                 _ = self.fanotify.mark(flags, mask, &root, Some(&path));
@@ -104,41 +101,50 @@ impl OutsideFiles {
         }
         let link = format!("/proc/self/fd/{}", file.as_raw_fd());
         let metadata = fs::metadata(&link).ok().filter(fs::Metadata::is_file)?;
-        let id = (metadata.dev(), metadata.ino(), metadata.created().ok());
-        if let Some(index) = self.written_files.get(&id).and_then(|it| it.unpowered_node)
-            && let Ok(path) = fs::read_link(&link)
-            && !is_runtime_file(&path)
-        {
-            if event.mask().intersects(READ_EVENTS) {
-                self.surviving_file.get_or_insert((path, index));
-            } else if event.mask().contains(MaskFlags::FAN_OPEN) {
-                self.openers.entry(event.pid()).or_default().insert((path, index));
-            }
+        let id = identify_file(&metadata);
+        if event.mask().intersects(READ_EVENTS) {
+            self.add_read(id, || fs::read_link(&link).ok());
         }
         let mount_id = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?.stx_mnt_id;
         let index = *self.nodes_by_mount.get(&mount_id)?;
-        // A write through a mapping shows only in the modification time, at the close.
+        // The end of a mapping raises only `FAN_CLOSE_WRITE`, as does a file that was merely opened.
         if is_write && metadata.modified().ok()? > (*ready_times.get(index)?)? {
-            let writers = self.written_files.entry(id).or_default();
-            writers.nodes = writers.nodes | NodeSet::from_iter([index]);
+            self.add_write(id, index);
         }
         Some(())
     }
 
-    /// Finds the writable mappings among the opened files. It can wait for a stalled disk.
-    pub fn inspect_mappings(&mut self) {
-        self.openers.retain(|&pid, files| {
-            let Ok(maps) = Process::new(pid).and_then(|process| process.maps()) else {
-                return false;
-            };
-            let is_mapped = |(path, _): &&(PathBuf, usize)| {
-                maps.iter()
-                    .any(|map| matches!(&map.pathname, MMapPath::Path(other) if other == path))
-            };
-            self.surviving_file =
-                self.surviving_file.take().or(files.iter().find(is_mapped).cloned());
-            true
-        });
+    fn add_read(&mut self, id: FileId, get_path: impl FnOnce() -> Option<PathBuf>) {
+        if let Some(index) = self.written_files.get(&id).and_then(|it| it.unpowered_node)
+            && let Some(path) = get_path().filter(|path| !is_runtime_file(path))
+        {
+            self.surviving_file.get_or_insert((path, index));
+        }
+    }
+
+    fn add_write(&mut self, id: FileId, index: usize) {
+        let writers = self.written_files.entry(id).or_default();
+        writers.nodes = writers.nodes | NodeSet::from_iter([index]);
+    }
+
+    /// A mapping raises no event, so each of the ready node `index` counts as a read, and a shared and writable
+    /// one as a write. `proc_path` is the node's procfs. This can wait for a stalled disk.
+    pub fn inspect_mappings(&mut self, index: usize, proc_path: &Path) {
+        let processes = all_processes_with_root(proc_path).into_iter().flatten().flatten();
+        let maps = processes.flat_map(|process| process.maps()).flatten();
+        let files = BTreeSet::from_iter(maps.filter_map(|map| match map.pathname {
+            MMapPath::Path(path) if !IGNORED_DIRECTORIES.iter().any(|it| path.starts_with(it)) => {
+                Some((path, map.perms.contains(MMPermissions::SHARED | MMPermissions::WRITE)))
+            }
+            _ => None,
+        }));
+        for (path, is_writable) in files {
+            let Ok(id) = fs::metadata(&path).map(|it| identify_file(&it)) else { continue };
+            self.add_read(id, || Some(path));
+            if is_writable {
+                self.add_write(id, index);
+            }
+        }
     }
 
     /// All accesses of the boot that has ended must have been collected.
@@ -147,6 +153,10 @@ impl OutsideFiles {
         let files = self.written_files.values_mut().filter(|it| it.nodes.contains(index));
         files.for_each(|writers| _ = writers.unpowered_node.get_or_insert(index));
     }
+}
+
+fn identify_file(metadata: &fs::Metadata) -> FileId {
+    (metadata.dev(), metadata.ino(), metadata.created().ok())
 }
 
 fn is_runtime_file(path: &Path) -> bool {
