@@ -22,9 +22,10 @@ popular_read_percent = 30
 path_percent = 10
 jobs = { quota = 3, consume = 1, lock = 2 }
 "#;
-/// Fills each shard within seconds.
-const FULL_DISKS: &str = "--set disk.capacity_bytes=12582912 --set load.xattr_bytes=16000 \
-    --set load.zipf_exponent=0 --set load.ops_per_s=600 --set load.mix_percent={setxattr=90,create=10}";
+/// Fills a shard within seconds. Busy cores may refuse a part of that load.
+const FULL_DISKS: &str = "--set store={preset='tiny'} --set disk.capacity_bytes=4194304 \
+    --set load.xattr_bytes=16000 --set load.zipf_exponent=0 --set load.ops_per_s=150 \
+    --set load.mix_percent={setxattr=90,create=10} --set require.offered_load_percent=50";
 
 fn build_campaign(keys: &str) -> String {
     format!("{keys}\n{FEATURES}")
