@@ -7,14 +7,19 @@ then puts the current disks back. No command has had `--accept-data-loss`, and n
 Expected: the files have their contents. With --control no mount runs on the copy.
 """
 
+import glob
 import os
 import time
 
 from mount_support import try_call
-from reproducer import IS_CONTROL, run_reproducer, run_shell
+from reproducer import IS_CONTROL, run_reproducer, run_shell, wait_until
 from suspected_helpers import Cluster, print_event
 
 CONTENTS = {f"file{index}": f"contents-{index:04}".encode() for index in range(20)}
+
+
+def has_collector_met_gap():
+    return os.path.exists("data/changelog-gap") or len(glob.glob("data/objects/*/*")) < len(CONTENTS)
 
 
 def main():
@@ -35,8 +40,8 @@ def main():
     cluster.run_command("cluster up")
     if not IS_CONTROL:
         cluster.start_mount("second", option)
-    # The new mount first waits for the heartbeat of the previous collector.
-    time.sleep(8)
+        assert wait_until(has_collector_met_gap, 60), "the mount's collector has not read the gap"
+    time.sleep(5)
     cluster.stop_processes()
 
     run_shell("mv current/* cluster/disks")

@@ -97,10 +97,8 @@ impl LockValidity {
             return Status::Confirmed;
         }
         // A confirmation follows the revocations that it has found.
-        let status = self.session.confirmation_time.get_status();
-        let is_revoked = self.is_revoked.load(Ordering::Acquire)
-            || self.session.has_ended.load(Ordering::Acquire);
-        if is_revoked { Status::Revoked } else { status }
+        let status = self.session.get_status();
+        if self.is_revoked.load(Ordering::Acquire) { Status::Revoked } else { status }
     }
 
     pub fn record_revocation(&self) {
@@ -141,6 +139,11 @@ impl SessionValidity {
         locks.push(Arc::downgrade(&lock));
         drop(locks);
         lock
+    }
+
+    fn get_status(&self) -> Status {
+        let status = self.confirmation_time.get_status();
+        if self.has_ended.load(Ordering::Acquire) { Status::Revoked } else { status }
     }
 
     fn is_silence_safe(&self) -> bool {
@@ -252,4 +255,23 @@ impl MountState {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
+}
+
+#[test]
+fn validity_lapses_before_the_revocation_delay_and_never_returns_after_an_eviction() {
+    let (confirmation_time, has_ended, locks) = Default::default();
+    let validity = SessionValidity { confirmation_time, has_ended, locks };
+    let confirm = |age| validity.confirmation_time.advance_to(read_boot_time() - age);
+    assert_eq!(validity.get_status(), Status::Unconfirmed);
+    assert!(!validity.is_silence_safe());
+    confirm(flushline_protocol::REVOCATION_DELAY - Duration::from_secs(2));
+    assert_eq!(validity.get_status(), Status::Unconfirmed);
+    assert!(validity.is_silence_safe());
+    confirm(Duration::ZERO);
+    // The late answer to an earlier request changes nothing.
+    confirm(MAX_UNCONFIRMED_DURATION);
+    assert_eq!(validity.get_status(), Status::Confirmed);
+    validity.has_ended.store(true, Ordering::Release);
+    confirm(Duration::ZERO);
+    assert_eq!(validity.get_status(), Status::Revoked);
 }
