@@ -11,6 +11,9 @@ replicas stopped, the abandoned history served, and the restored disks were dele
 `add-machine`. An active machine still merges it, because there the command's directory is the outdated one. The eras of [LOSS-88](LOSS-88-returning-machines-undo-resume.md)
 protect the members and disks on every other path by which that state could return.
 
-**Test.** `tests/reproducers/operator/add-machine-undoes-restore-from-copy.py`.
+A second tester showed that this was not enough. Machines that merely booted with the abandoned state had the later revision, and removed the restored machines. So a decision whose voters are all
+blank, as copies are ([LOSS-94](LOSS-94-old-machine-undoes-setting.md)), now begins a generation, numbered by the clock. `cluster up` makes that decision if every active machine answers.
+
+**Test.** `tests/reproducers/operator/add-machine-undoes-restore-from-copy.py` and `returning-machines-remove-restored-ones.py`.
 
 **Cost.** None.

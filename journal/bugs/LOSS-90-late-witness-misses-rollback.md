@@ -10,7 +10,9 @@ began its era without the witness. The log dropped the LSN. And only the witness
 
 **Fix.** The first leader after a restart of the whole shard stores its log's end for each witness that has not answered, in the entry that has its checks of the other shards. No leader sends
 a witness its frontier while that record names it, so the two can be compared at any later time. A witness that only the cluster map has must know no frontier of this era at all. A shard
-on copies begins its era only after these checks. The agents add a successor for a silent witness, but do not remove it while it is unchecked.
+on copies begins its era only after these checks. A check outlasts the replacement of its witness: when that machine returns, its agent reports the frontier on the disk, and deletes the file only after the check has passed.
+
+**Failed first.** The agents kept an unchecked witness beside its successor. A shard that had lost that machine for good then never became healthy, which the campaign `site-outage` showed.
 
 If all witnesses answer in time, which is the usual case, nothing is stored.
 
@@ -21,4 +23,4 @@ witnesses stay down, and such a shard must serve. That is LOSS-23.
 `moved-witness-misses-restored-replicas.py`. `suspected/late-witnesses-miss-rollback.py` requires the report after 150 MB of entries and after the witnesses have successors. As found, it also forbade
 serving before the witnesses start, which `scenarios/witnesses/site-outage.scenario` requires in the same state.
 
-**Cost.** A shard on copied or moved files waits for all its witnesses, or for `accept-rollback`. A witness whose machine never returns from a site outage stays listed until `remove-machine`.
+**Cost.** A shard on copied or moved files waits for all its witnesses, or for `accept-rollback`.

@@ -210,20 +210,14 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
             shards.collect::<Vec<_>>().join(" and ")
         ));
     }
-    if !replica.unchecked_witnesses.is_empty() && replica.rollback.is_none() {
+    if !replica.unchecked_witnesses.is_empty() && replica.rollback.is_none() && !replica.is_serving
+    {
         let witnesses = replica.unchecked_witnesses.iter().map(|&index| ReplicaId { index, ..id });
-        let names = Vec::from_iter(witnesses.map(|witness| witness.to_string())).join(" and ");
-        details.push(if replica.is_serving {
-            format!(
-                "has not heard {names} since the shard restarted, and so might miss a rollback; if a \
-                 machine is lost, see `cluster remove-machine`"
-            )
-        } else {
-            format!(
-                "may run on an older copy of the shard's disks, and waits for {names} to confirm \
-                 that nothing is missing (see `cluster accept-rollback`)"
-            )
-        });
+        details.push(format!(
+            "may run on an older copy of the shard's disks, and waits for {} to confirm that \
+             nothing is missing (see `cluster accept-rollback`)",
+            Vec::from_iter(witnesses.map(|witness| witness.to_string())).join(" and ")
+        ));
     }
     details.extend(replica.rollback.iter().map(ToString::to_string));
     if replica.is_unfit_to_lead {

@@ -53,10 +53,10 @@ def main():
     else:
         assert not create_files(session, range(FILE_COUNT)), "a create failed"
 
-        def list_voting_witnesses():
-            return {it["index"] for it in cluster.get_shards()[0]["witnesses"] if not it["is_excluded"]}
+        def list_witnesses():
+            return {it["index"] for it in cluster.get_shards()[0]["witnesses"]}
 
-        assert wait_until(lambda: list_voting_witnesses() == {252, 253}, 60, 0.5), "the witnesses have no successors"
+        assert wait_until(lambda: list_witnesses() == {252, 253}, 60, 0.5), "the witnesses have no successors"
         print_event("the witnesses start")
         for machine in witness_machines:
             cluster.start_agent(machine)

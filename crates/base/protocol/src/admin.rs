@@ -77,6 +77,11 @@ pub enum AdminRequest {
     Nodes(crate::NodeRequest),
     /// For the serving leader. Makes calls ask for allowances of these quotas, and lists all that the shard defines.
     AddQuotas(Vec<crate::QuotaId>),
+    /// Answers for a removed witness, from its disk. See [`LogStatus::unchecked_witnesses`].
+    ReportWitness {
+        witness: ReplicaIndex,
+        frontier: LogPosition,
+    },
 }
 
 /// The parameters that all replicas of one resumption share.
@@ -238,7 +243,8 @@ pub struct LogStatus {
     pub is_disk_current: bool,
     /// The log has no later entry that clients can observe. Only a status with details has it.
     pub last_operation_position: LogPosition,
-    /// On a leader, the witnesses that may know of a rollback, and have not answered since the shard restarted.
+    /// On a leader, the witnesses that have not answered since the shard restarted, even if they were removed
+    /// since. Each may know of a rollback.
     pub unchecked_witnesses: Vec<ReplicaIndex>,
 }
 

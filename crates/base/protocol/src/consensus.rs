@@ -97,6 +97,8 @@ pub enum ConsensusMessage {
         nonce: Nonce,
         position: LogPosition,
         frontier: LogPosition,
+        /// That of the request.
+        read_round: ReadRound,
     },
     /// The sender has flushed the leader's log up to `flushed`, and acknowledges that after one more write.
     /// Meanwhile the leader may ask a witness to record it.
@@ -117,6 +119,7 @@ pub struct RecordRequest {
     pub frontier: LogPosition,
     /// The last one up to `position`, unless that is 0:0.
     pub configuration: Box<Configuration>,
+    pub read_round: ReadRound,
 }
 
 /// What every member tells every other about ten times a second, and more often on request.

@@ -7,7 +7,7 @@ use flushline_store::StoreError;
 use crate::context::Context;
 use crate::election::Election;
 use crate::follower::Follower;
-use crate::leader::{Leader, StepDownReason};
+use crate::leader::{Leader, StepDownReason, confirm_read_round};
 use crate::raft::{ElectionPhase, StateRole};
 use crate::restart::RestartQuery;
 use crate::restore_evidence::RestoreEvidence;
@@ -124,14 +124,17 @@ impl Member {
                     query.handle_response(context.now(), from, response);
                 }
             }
-            ConsensusMessage::RecordResponse { term, nonce, position, .. } => {
+            ConsensusMessage::RecordResponse { term, nonce, position, read_round, .. } => {
                 match &mut self.leader {
                     // Only another leader can have reached that position.
                     Some(_) if position > context.raft.last_position() => {
                         context.raft.become_follower(term.max(context.raft.term()), None)
                     }
                     Some(leader) => {
-                        leader.witnesses.handle_response(context, from, nonce, position)
+                        leader.witnesses.handle_response(context, from, nonce, position);
+                        if nonce == context.nonce {
+                            confirm_read_round(context, from, read_round, leader.is_serving());
+                        }
                     }
                     None => self.election.handle_record_response(context, from, term, nonce),
                 }

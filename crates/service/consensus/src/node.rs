@@ -27,7 +27,7 @@ use crate::payload::{encode_invalidation, split_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
 use crate::restore_evidence::RestoreEvidence;
-use crate::validation::is_well_formed;
+use crate::validation::{is_valid_state, is_well_formed};
 use crate::witness::Witness;
 use crate::{MembershipError, NodeConfig, NodeOutput, TransferError};
 
@@ -441,6 +441,19 @@ impl Node {
     /// Returns the frontier that `witness` has named, or `None` if it has not answered this process.
     pub fn get_witnessed_frontier(&self, witness: ReplicaIndex) -> Option<LogPosition> {
         self.context.restore_evidence.get_witnessed_frontier(witness)
+    }
+
+    /// Takes the `frontier` on the disk of a stopped `witness` as its answer. Returns whether it is valid.
+    pub fn report_witnessed_frontier(
+        &mut self,
+        witness: ReplicaIndex,
+        frontier: LogPosition,
+    ) -> bool {
+        let is_valid = is_valid_state(frontier.term, frontier);
+        if is_valid {
+            self.context.restore_evidence.record_frontier(witness, frontier);
+        }
+        is_valid
     }
 
     /// Asks `witness`, which need not be a member, for its frontier. Requires `is_serving`.

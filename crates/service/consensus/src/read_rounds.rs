@@ -4,11 +4,15 @@
 //! round goes only to the followers that answered first last time, and as few as complete a quorum.
 //! The next starts when it is confirmed, so batches grow with the load. A heartbeat is a round that
 //! goes to all followers, and so is the fallback for a round that stays unconfirmed.
+//!
+//! In a shard with witnesses, a round for which a request waits also needs a third voter, because the other two
+//! may not know that another process has replaced one of them. It goes to all followers, and to a witness from a
+//! fallback until the third replica has confirmed a heartbeat.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::{Configuration, ReadRound, ReplicaIndex, Timestamp};
+use flushline_protocol::{Configuration, Membership, ReadRound, ReplicaIndex, Timestamp};
 
 use crate::NodeConfig;
 
@@ -18,8 +22,16 @@ pub struct ReadRounds {
     requested: ReadRound,
     started: ReadRound,
     confirmed: ReadRound,
+    /// The last round that started while a request waited.
+    awaited: ReadRound,
+    /// The last round that a quorum of replicas has confirmed.
+    replicated: ReadRound,
+    last_heartbeat: ReadRound,
+    /// The one that has replaced a late third replica.
+    witness: Option<ReplicaIndex>,
     /// `None` once the fallback for the round in flight was sent.
     fallback_deadline: Option<Timestamp>,
+    /// Includes the witnesses.
     followers: BTreeMap<ReplicaIndex, FollowerRounds>,
 }
 
@@ -28,6 +40,7 @@ struct FollowerRounds {
     assigned: ReadRound,
     confirmed: ReadRound,
     is_preferred: bool,
+    is_witness: bool,
 }
 
 impl ReadRounds {
@@ -38,13 +51,28 @@ impl ReadRounds {
             requested: ReadRound(0),
             started: ReadRound(0),
             confirmed: ReadRound(0),
+            awaited: ReadRound(0),
+            replicated: ReadRound(0),
+            last_heartbeat: ReadRound(0),
+            witness: None,
             fallback_deadline: None,
             followers: BTreeMap::new(),
         }
     }
 
     pub fn track_peer(&mut self, peer: ReplicaIndex) {
-        self.followers.entry(peer).or_default();
+        self.followers.entry(peer).or_default().is_witness = false;
+    }
+
+    pub fn track_witness(&mut self, witness: ReplicaIndex) {
+        self.followers.entry(witness).or_default().is_witness = true;
+    }
+
+    /// Another process of `peer` has replaced the one that confirmed the round in flight.
+    pub fn discard_confirmation(&mut self, peer: ReplicaIndex) {
+        if let Some(follower) = self.followers.get_mut(&peer) {
+            follower.confirmed = follower.confirmed.min(self.confirmed);
+        }
     }
 
     pub fn confirmed(&self) -> ReadRound {
@@ -57,9 +85,9 @@ impl ReadRounds {
         self.requested
     }
 
-    /// Returns the round that appends to `peer` must carry.
+    /// Returns the round that appends or record requests to `peer` must carry.
     pub fn get_assigned_round(&self, peer: ReplicaIndex) -> ReadRound {
-        self.followers[&peer].assigned
+        self.followers.get(&peer).map_or(ReadRound(0), |follower| follower.assigned)
     }
 
     pub fn is_preferred(&self, peer: ReplicaIndex) -> bool {
@@ -96,8 +124,28 @@ impl ReadRounds {
         let is_fallback = !is_heartbeat && self.started > self.confirmed;
         self.fallback_deadline = (!is_fallback).then(|| now + self.fallback_timeout);
         self.started.0 += 1;
-        for follower in self.followers.values_mut() {
-            if is_heartbeat || is_fallback || follower.is_preferred {
+        if self.requested > self.confirmed {
+            self.awaited = self.started;
+        }
+        let needs_third_voter = self.awaited == self.started
+            && configuration.iter_memberships().any(Membership::needs_third_voter);
+        if is_heartbeat {
+            let previous = std::mem::replace(&mut self.last_heartbeat, self.started);
+            if configuration.has_quorum(|index| self.has_replica_confirmed(index, previous)) {
+                self.witness = None;
+            }
+        }
+        for (&index, follower) in &mut self.followers {
+            let is_assigned = match follower.is_witness {
+                true => {
+                    needs_third_voter
+                        && (is_fallback
+                            || self.witness == Some(index)
+                            || is_heartbeat && self.witness.is_some())
+                }
+                false => needs_third_voter || is_heartbeat || is_fallback || follower.is_preferred,
+            };
+            if is_assigned {
                 follower.assigned = self.started;
             }
         }
@@ -119,6 +167,11 @@ impl ReadRounds {
         self.confirm_round(configuration, round)
     }
 
+    fn has_replica_confirmed(&self, index: ReplicaIndex, round: ReadRound) -> bool {
+        index == self.own_index
+            || self.followers.get(&index).is_some_and(|it| !it.is_witness && it.confirmed >= round)
+    }
+
     fn confirm_round(
         &mut self,
         configuration: &Configuration,
@@ -131,8 +184,22 @@ impl ReadRounds {
         if round <= self.confirmed || !configuration.has_replica_quorum(has_confirmed) {
             return None;
         }
-        for follower in self.followers.values_mut() {
-            follower.is_preferred = follower.confirmed >= round;
+        let is_confirmed =
+            self.awaited <= self.confirmed || configuration.has_quorum(has_confirmed);
+        if round > self.replicated {
+            self.replicated = round;
+            for follower in self.followers.values_mut() {
+                follower.is_preferred = !follower.is_witness && follower.confirmed >= round;
+            }
+        }
+        if !is_confirmed {
+            return None;
+        }
+        if !configuration.has_quorum(|index| self.has_replica_confirmed(index, round)) {
+            let mut witnesses = self.followers.iter().filter(|(index, follower)| {
+                follower.confirmed >= round && configuration.membership.witnesses.contains(index)
+            });
+            self.witness = witnesses.next().map(|(&index, _)| index).or(self.witness);
         }
         let previous = std::mem::replace(&mut self.confirmed, round);
         (previous < self.requested).then_some(round)

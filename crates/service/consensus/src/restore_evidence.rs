@@ -113,10 +113,14 @@ impl RestoreEvidence {
         if let ConsensusMessage::RecordResponse { frontier, .. }
         | ConsensusMessage::RestartResponse(RestartResponse { frontier, .. }) = *message
         {
-            let known = self.witnessed_frontiers.entry(from).or_default();
-            if frontier.lsn > Lsn(0) {
-                *known = frontier;
-            }
+            self.record_frontier(from, frontier);
+        }
+    }
+
+    pub fn record_frontier(&mut self, witness: ReplicaIndex, frontier: LogPosition) {
+        let known = self.witnessed_frontiers.entry(witness).or_default();
+        if frontier.lsn > Lsn(0) {
+            *known = frontier;
         }
     }
 

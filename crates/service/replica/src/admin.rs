@@ -68,6 +68,12 @@ impl Replica {
                 }
                 AdminReply::Done
             }
+            AdminRequest::ReportWitness { witness, frontier } => {
+                match context.node.report_witnessed_frontier(witness, frontier) {
+                    true => AdminReply::Done,
+                    false => refuse(&format!("the frontier {frontier} is invalid")),
+                }
+            }
             AdminRequest::ForceStart(start) => {
                 if context.node.force_start(context.now, &start) {
                     context.config.node.override_restart_rule = true;

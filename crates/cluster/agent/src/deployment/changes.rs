@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use flushline_control::register::{
     ParticipantId, Proposer, ProposerStep, QuorumRule, RegisterRequest, RegisterValue,
@@ -129,6 +129,11 @@ impl Deployment {
             (ParticipantId::new(draw_random_bits()), acceptors.values().flatten().copied());
         let mut proposer =
             Proposer::new(id, rule, (*self.get_state()).clone(), blank_ids.collect());
+        if self.get_state().machines.len() > 1 {
+            // As for eras, the clock orders two restores of one copy.
+            let time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            proposer.set_restore_generation(time_s.clamp(1, i32::MAX as u64) as u32);
+        }
         let deadline = read_running_clock() + CONTENTION_TIMEOUT;
         let (mut request, mut output, mut max_delay_ms) = (proposer.start_round(), None, 10);
         loop {

@@ -133,14 +133,22 @@ impl Machine {
 }
 
 impl MachineContext {
+    /// Returns `None` for a blank disk or a damaged record.
+    pub(super) fn read_witness_record(
+        &self,
+        witness: ReplicaId,
+    ) -> anyhow::Result<Option<WitnessRecord>> {
+        let mut disk = [0; WITNESS_DISK_BYTES as usize];
+        File::open(self.directory.disk_path(witness))?.read_exact(&mut disk)?;
+        WitnessRecord::decode(&disk, self.get_disk_identity(witness)?)
+            .map_err(|it| anyhow::anyhow!("{it}"))
+    }
+
     /// Returns `None` for a blank disk. Fails for a missing one, whose volume may not be mounted.
     pub(super) fn read_log_end(&self, member: ReplicaId) -> anyhow::Result<Option<LogPosition>> {
         let (path, own) = (self.directory.disk_path(member), self.get_disk_identity(member)?);
         if self.get_state().topology.is_witness(member) {
-            let mut disk = [0; WITNESS_DISK_BYTES as usize];
-            File::open(path)?.read_exact(&mut disk)?;
-            let record = WitnessRecord::decode(&disk, own).map_err(|it| anyhow::anyhow!("{it}"))?;
-            return Ok(record.map(|record| record.position));
+            return Ok(self.read_witness_record(member)?.map(|record| record.position));
         }
         let mut device = FileDevice::open_read_only(&path)?;
         let store = StoreConfig { capacity_bytes: device.capacity_bytes(), ..self.config.store };

@@ -50,6 +50,7 @@ struct ServingLeader {
     replica: ReplicaId,
     membership: Membership,
     frontier: LogPosition,
+    unchecked_witnesses: Vec<ReplicaIndex>,
     /// The members that answered as its followers.
     followers: BTreeSet<ReplicaIndex>,
     connection: BlockingConnection,
@@ -72,6 +73,7 @@ impl MachineContext {
         Ok(newest.map(|(status, replica, connection)| ServingLeader {
             replica,
             frontier: status.log.frontier,
+            unchecked_witnesses: status.log.unchecked_witnesses,
             membership: status.log.membership,
             followers: followers.map(|(_, replica, _)| replica.index).collect(),
             connection,
@@ -202,13 +204,22 @@ impl Machine {
             .filter(|&replica| self.context.is_disk_deletable(replica));
         let confirmations = run_in_parallel(removed, |replica| {
             let leader = self.context.find_serving_leader(replica.shard)?;
-            let Some(leader) = leader.filter(|leader| leader.membership.is_removed(replica.index))
+            let Some(mut leader) =
+                leader.filter(|leader| leader.membership.is_removed(replica.index))
             else {
                 return Ok(false);
             };
             {
                 let _guard = self.change_lock.lock();
                 self.close_unplaced_servers()?;
+            }
+            if leader.unchecked_witnesses.contains(&replica.index) {
+                // A disk that cannot be read shows no rollback either.
+                let record = self.context.read_witness_record(replica).ok().flatten();
+                let frontier = record.map(|record| record.frontier).unwrap_or_default();
+                let request = AdminRequest::ReportWitness { witness: replica.index, frontier };
+                leader.connection.call::<AdminReply>(&request, CONFIRMATION_TIMEOUT)?;
+                return Ok(false);
             }
             let is_obsolete = leader.frontier >= self.context.find_required_frontier(replica);
             let _guard = self.change_lock.lock();

@@ -84,6 +84,18 @@ pub enum StepDownReason {
     TransferTimedOut,
 }
 
+/// `from` is a follower or a witness.
+pub fn confirm_read_round(
+    context: &mut Context,
+    from: ReplicaIndex,
+    round: flushline_protocol::ReadRound,
+    is_serving: bool,
+) {
+    let configuration = context.raft.configurations().latest();
+    let confirmed = context.read_rounds.handle_response(configuration, from, round);
+    context.outputs.extend(confirmed.filter(|_| is_serving).map(NodeOutput::ReadRoundConfirmed));
+}
+
 impl Leader {
     pub fn new(context: &mut Context) -> Self {
         let mut leader = Self {
@@ -263,11 +275,7 @@ impl Leader {
                         (peer.counted.max(flushed), peer.reported.max(flushed));
                     context.processes.record_response(from, nonce);
                 }
-                let configuration = context.raft.configurations().latest();
-                let confirmed =
-                    context.read_rounds.handle_response(configuration, from, read_round);
-                let confirmed = confirmed.filter(|_| is_serving);
-                context.outputs.extend(confirmed.map(NodeOutput::ReadRoundConfirmed));
+                confirm_read_round(context, from, read_round, is_serving);
             }
             ConsensusMessage::FlushReport { flushed, .. }
                 if flushed <= context.raft.last_position().lsn =>
@@ -306,6 +314,7 @@ impl Leader {
     pub fn handle_peer_restart(&mut self, context: &mut Context, index: ReplicaIndex) {
         self.peers.iter_mut().for_each(|peer| (peer.counted, peer.reported) = (Lsn(0), Lsn(0)));
         self.witnesses.discard_responses();
+        context.read_rounds.discard_confirmation(index);
         self.heartbeat_deadline = context.now();
         if let Some(peer) = self.find_peer_mut(index) {
             peer.discarded = peer.discarded.max(context.raft.get_acknowledged_lsn(index));
@@ -341,6 +350,7 @@ impl Leader {
         let (configuration, now) = (context.raft.configurations().latest(), context.now());
         let confirmed = context.read_rounds.start_due_round(configuration, now, is_heartbeat);
         context.outputs.extend(confirmed.map(NodeOutput::ReadRoundConfirmed));
+        self.witnesses.send_read_rounds(context);
         let may_defer = self.may_defer_appends(context);
         for peer in &mut self.peers {
             if is_heartbeat && peer.is_responsive(context) {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, FollowerStatus, LogPosition, Lsn, Nonce, RecordRequest, ReplicaIndex,
-    Timestamp,
+    ConsensusMessage, FollowerStatus, LogPosition, Lsn, Nonce, ReadRound, RecordRequest,
+    ReplicaIndex, Timestamp,
 };
 
 use super::Leader;
@@ -38,6 +38,7 @@ pub struct WitnessPeer {
     last_request_time: Option<Timestamp>,
     /// A moving average of the time to a response.
     latency: Duration,
+    sent_round: ReadRound,
 }
 
 #[derive(Default)]
@@ -97,12 +98,13 @@ impl Leader {
 }
 
 impl WitnessPeers {
-    pub fn update_peers(&mut self, context: &Context) {
+    pub fn update_peers(&mut self, context: &mut Context) {
         let indexes = context.configuration().list_witnesses();
         self.deadline.take_if(|_| indexes.is_empty());
         self.peers.retain(|peer| indexes.contains(&peer.index));
         for index in indexes {
             if self.find_peer(index).is_none() {
+                context.read_rounds.track_witness(index);
                 self.peers.push(WitnessPeer {
                     index,
                     last_response_time: context.now(),
@@ -110,6 +112,7 @@ impl WitnessPeers {
                     in_flight: None,
                     last_request_time: None,
                     latency: Duration::ZERO,
+                    sent_round: context.read_rounds.get_assigned_round(index),
                 });
             }
         }
@@ -140,7 +143,11 @@ impl WitnessPeers {
         position: LogPosition,
     ) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.index == from) else { return };
-        peer.last_response_time = context.now();
+        // A witness whose write has stalled still answers read rounds, and must count as silent.
+        let has_advanced = position.term == context.raft.term() && position.lsn > peer.counted;
+        if has_advanced || peer.in_flight.is_none_or(|(lsn, _)| lsn <= peer.counted) {
+            peer.last_response_time = context.now();
+        }
         if nonce != context.nonce {
             return;
         }
@@ -156,6 +163,16 @@ impl WitnessPeers {
     pub fn discard_responses(&mut self) {
         for peer in &mut self.peers {
             (peer.counted, peer.in_flight, peer.last_request_time) = (Lsn(0), None, None);
+        }
+    }
+
+    /// A request without a position needs no write.
+    pub fn send_read_rounds(&mut self, context: &mut Context) {
+        for peer in &mut self.peers {
+            let round = context.read_rounds.get_assigned_round(peer.index);
+            if std::mem::replace(&mut peer.sent_round, round) < round {
+                send_record_request(context, peer.index, Lsn(0));
+            }
         }
     }
 
@@ -247,6 +264,7 @@ pub fn send_record_request(context: &mut Context, witness: ReplicaIndex, lsn: Ls
         position: to_position(lsn),
         frontier: to_position(if has_frontier { context.raft.committed_lsn() } else { Lsn(0) }),
         configuration: Box::new(context.raft.configurations().find_up_to(lsn).clone()),
+        read_round: context.read_rounds.get_assigned_round(witness),
     };
     context.send_message(witness, ConsensusMessage::RecordRequest(request));
 }

@@ -3,6 +3,9 @@
 //! A witness keeps the highest term and the highest position that it was asked to record. Any two quorums
 //! share a replica, so it need not compare logs or terms: it rejects nothing, and asks nobody after a
 //! restart. It states only what a write with FUA has made durable, and has one such write in flight at most.
+//!
+//! The shared replica may be two processes of one member, and the witness the only third party that knows of
+//! the later one. So it saves a process before it answers that process's restart query.
 
 mod record;
 
@@ -11,8 +14,8 @@ use std::collections::BTreeMap;
 use flushline_device::{IoCommand, IoCompletion, IoError, IoId, IoRequest};
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Configuration, ConsensusMessage, LogPosition, LogStatus, Nonce, RecordRequest, ReplicaIndex,
-    RestartResponse, Role, Term, Timestamp,
+    Configuration, ConsensusMessage, LogPosition, LogStatus, Membership, Nonce, ProcessId,
+    ReadRound, RecordRequest, ReplicaIndex, RestartResponse, Role, Term, Timestamp,
 };
 use flushline_store::BLANK_PREFIX_BYTES;
 
@@ -20,6 +23,7 @@ use self::record::{RECORD_OFFSET, WriteNumber, encode_identity};
 pub use self::record::{WITNESS_DISK_BYTES, WitnessRecord};
 use crate::NodeOutput;
 use crate::context::Context;
+use crate::processes::find_process;
 
 pub struct Witness {
     phase: Phase,
@@ -35,6 +39,8 @@ pub struct Witness {
     retry_time: Option<Timestamp>,
     /// The last request of each sender, until `durable` covers it.
     waiters: BTreeMap<ReplicaIndex, Waiter>,
+    /// The last restart query of each sender, until `durable` has its process.
+    queries: BTreeMap<ReplicaIndex, (ProcessId, Nonce)>,
     command_count: u64,
 }
 
@@ -51,6 +57,7 @@ enum Phase {
 #[derive(Clone, Copy)]
 struct Waiter {
     nonce: Nonce,
+    read_round: ReadRound,
     term: Term,
     position: LogPosition,
 }
@@ -62,6 +69,7 @@ impl Witness {
             position: LogPosition::default(),
             frontier: LogPosition::default(),
             configuration: Configuration::new(context.config.replica_count),
+            processes: BTreeMap::new(),
         };
         let mut witness = Self {
             phase: Phase::Reading,
@@ -72,6 +80,7 @@ impl Witness {
             next_write: WriteNumber { incarnation: context.random.next_u64(), index: 0 },
             retry_time: None,
             waiters: BTreeMap::new(),
+            queries: BTreeMap::new(),
             command_count: 0,
         };
         witness.handle_read(context, &[]);
@@ -93,6 +102,8 @@ impl Witness {
             Ok(record) => {
                 self.phase = Phase::Rewriting;
                 self.requested = record.unwrap_or_else(|| self.durable.clone());
+                let processes = self.requested.processes.iter().map(|(&index, &id)| (index, id));
+                context.processes.merge_list(&processes.collect(), &Membership::default());
             }
             Err(content) => {
                 tracing::error!(%content, "leaving the disk untouched; restart on a blank or own disk");
@@ -118,23 +129,17 @@ impl Witness {
     ) {
         match message {
             ConsensusMessage::RestartQuery { nonce } => {
-                let response = RestartResponse {
-                    nonce,
-                    term: self.durable.term,
-                    position: self.durable.position,
-                    has_data: self.has_data(),
-                    has_lost_data: !self.has_data(),
-                    is_disk_current: false,
-                    configuration: Box::new(self.durable.configuration.clone()),
-                    acknowledged: None,
-                    samples: Vec::new(),
-                    frontier: self.durable.frontier,
-                    last_operation: LogPosition::default(),
-                };
-                context.send_message(from, ConsensusMessage::RestartResponse(response));
+                let id =
+                    find_process(context.processes.list(), from).expect("the sender was admitted");
+                if self.phase == Phase::Open {
+                    self.requested.insert_process(from, id);
+                }
+                self.queries.insert(from, (id, nonce));
+                self.answer_queries(context);
             }
             ConsensusMessage::RecordRequest(request) if self.phase == Phase::Open => {
-                let RecordRequest { term, nonce, position, frontier, configuration } = request;
+                let RecordRequest { term, nonce, position, frontier, configuration, read_round } =
+                    request;
                 self.requested.frontier =
                     std::cmp::max_by_key(frontier, self.requested.frontier, |it| {
                         (it.term.era(), it.lsn)
@@ -144,16 +149,38 @@ impl Witness {
                     (self.requested.position, self.requested.configuration) =
                         (position, *configuration);
                 }
-                let waiter = Waiter { nonce, term, position };
+                let waiter = Waiter { nonce, read_round, term, position };
                 if self.durable.covers(waiter) {
-                    self.durable.send_response(context, from, nonce);
+                    self.durable.send_response(context, from, waiter);
                 } else if Mutant::WitnessAnswersBeforeWrite.is_active() {
-                    self.requested.send_response(context, from, nonce);
+                    self.requested.send_response(context, from, waiter);
                 } else {
                     self.waiters.insert(from, waiter);
                 }
             }
             _ => {}
+        }
+    }
+
+    fn answer_queries(&mut self, context: &mut Context) {
+        let is_due = |from: &ReplicaIndex, (id, _): &mut (ProcessId, Nonce)| {
+            self.phase == Phase::Foreign || self.durable.processes.get(from) >= Some(&*id)
+        };
+        for (from, (_, nonce)) in Vec::from_iter(self.queries.extract_if(.., is_due)) {
+            let response = RestartResponse {
+                nonce,
+                term: self.durable.term,
+                position: self.durable.position,
+                has_data: self.has_data(),
+                has_lost_data: !self.has_data(),
+                is_disk_current: false,
+                configuration: Box::new(self.durable.configuration.clone()),
+                acknowledged: None,
+                samples: Vec::new(),
+                frontier: self.durable.frontier,
+                last_operation: LogPosition::default(),
+            };
+            context.send_message(from, ConsensusMessage::RestartResponse(response));
         }
     }
 
@@ -175,9 +202,10 @@ impl Witness {
                 // Also answers a request that arrived during the write, so that a steady stream of
                 // requests gets responses.
                 self.waiters.retain(|&sender, waiter| {
-                    self.durable.send_response(context, sender, waiter.nonce);
+                    self.durable.send_response(context, sender, *waiter);
                     !self.durable.covers(*waiter)
                 });
+                self.answer_queries(context);
             }
             (Some(record), Err(IoError::NoSpace)) => {
                 self.writing = Some(record);
@@ -243,9 +271,12 @@ impl WitnessRecord {
         self.term >= waiter.term && self.position >= waiter.position
     }
 
-    fn send_response(&self, context: &mut Context, to: ReplicaIndex, nonce: Nonce) {
+    fn send_response(&self, context: &mut Context, to: ReplicaIndex, waiter: Waiter) {
+        let Waiter { nonce, read_round, .. } = waiter;
         let Self { term, position, frontier, .. } = *self;
-        context
-            .send_message(to, ConsensusMessage::RecordResponse { term, nonce, position, frontier });
+        context.send_message(
+            to,
+            ConsensusMessage::RecordResponse { term, nonce, position, frontier, read_round },
+        );
     }
 }

@@ -4,8 +4,10 @@
 //! second copy of the record would turn detected damage into an undetected old disk. Both name the owner,
 //! so that the loss of either does not make the disk foreign.
 
+use std::collections::BTreeMap;
+
 use flushline_faults::Mutant;
-use flushline_protocol::{Configuration, LogPosition, Term, codec};
+use flushline_protocol::{Configuration, LogPosition, ProcessId, ReplicaIndex, Term, codec};
 use flushline_store::{
     DiskIdentity, ForeignContent, WITNESS_MAGIC, decode_sector, encode_sector, is_zeroed,
 };
@@ -20,6 +22,8 @@ pub const RECORD_OFFSET: u64 = 4096;
 /// A record starts with the header of a log frame, from which a drive learns what the write states.
 const FRAME_MAGIC: &[u8] = b"\0FLLOG/1";
 const FRAME_HEADER_BYTES: usize = 64;
+/// A shard with witnesses has three voting replicas, and the record must fit in a sector.
+const MAX_PROCESS_COUNT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessRecord {
@@ -32,6 +36,8 @@ pub struct WitnessRecord {
     pub frontier: LogPosition,
     /// The last one up to `position`.
     pub configuration: Configuration,
+    /// The latest process of each replica whose restart query was answered. Earlier releases wrote zeros here.
+    pub processes: BTreeMap<ReplicaIndex, ProcessId>,
 }
 
 /// Numbers the writes of one process.
@@ -46,6 +52,16 @@ pub fn encode_identity(owner: DiskIdentity) -> Vec<u8> {
 }
 
 impl WitnessRecord {
+    /// If the record is full, it drops the oldest other member, and a voter only last.
+    pub fn insert_process(&mut self, replica: ReplicaIndex, id: ProcessId) {
+        self.processes.insert(replica, id);
+        let others = self.processes.keys().copied().filter(|&other| other != replica);
+        let oldest = others.min_by_key(|&other| self.configuration.is_voter(other));
+        if let Some(oldest) = oldest.filter(|_| self.processes.len() > MAX_PROCESS_COUNT) {
+            self.processes.remove(&oldest);
+        }
+    }
+
     pub fn encode(&self, owner: DiskIdentity, number: WriteNumber) -> Vec<u8> {
         let (LogPosition { term, lsn }, no_vote) = (self.position, 0);
         let words = [number.incarnation, number.index, self.term.0, no_vote, term.0, lsn.0];
@@ -82,7 +98,7 @@ impl WitnessRecord {
 #[cfg(test)]
 mod tests {
     use flushline_protocol::{
-        ClusterId, Lsn, MAX_MEMBER_COUNT, MAX_WITNESS_COUNT, Membership, ReplicaIndex, ShardId,
+        ClusterId, Lsn, MAX_MEMBER_COUNT, MAX_WITNESS_COUNT, Membership, ShardId,
     };
 
     use super::*;
@@ -101,7 +117,8 @@ mod tests {
     fn build_record() -> WitnessRecord {
         let position = LogPosition { term: Term(3), lsn: Lsn(900) };
         let frontier = LogPosition { lsn: Lsn(100), ..position };
-        WitnessRecord { term: Term(4), position, frontier, configuration: Configuration::new(3) }
+        let (configuration, processes) = (Configuration::new(3), BTreeMap::new());
+        WitnessRecord { term: Term(4), position, frontier, configuration, processes }
     }
 
     #[test]
@@ -126,8 +143,15 @@ mod tests {
             ..Membership::new(1)
         };
         let configuration = Configuration { position, next: Some(membership.clone()), membership };
-        let record =
-            WitnessRecord { term: position.term, position, frontier: position, configuration };
+        let mut record = WitnessRecord {
+            term: position.term,
+            position,
+            frontier: position,
+            configuration,
+            ..build_record()
+        };
+        (0..20).for_each(|index| record.insert_process(ReplicaIndex(index), ProcessId::default()));
+        assert!(record.processes.keys().map(|index| index.0).eq([0, 13, 14, 15, 16, 17, 18, 19]));
         assert_eq!(WitnessRecord::decode(&build_disk(&record), OWNER), Ok(Some(record)));
     }
 

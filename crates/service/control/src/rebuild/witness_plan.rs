@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{
-    LogStatus, MAX_WITNESS_COUNT, MAX_WITNESS_INDEX_COUNT, ReplicaId, ReplicaIndex, ShardId,
-};
+use flushline_protocol::{LogStatus, MAX_WITNESS_INDEX_COUNT, ReplicaId, ReplicaIndex, ShardId};
 
 use super::plan::{PRESENCE_TIMEOUT, get_member_silence};
 use crate::{ClusterState, MachineStatus};
@@ -102,22 +100,13 @@ pub fn plan_witness_step(
             None => new_host = new_host.or(Some(host)),
         }
     }
-    // It may know of a rollback, so it stays beside its successor until its machine counts as lost.
-    surplus.retain(|(index, host)| {
-        !log.unchecked_witnesses.contains(index)
-            || state.machines[*host].status != MachineStatus::Active
-            || get_silence(*index) >= rebuild_delay
-            || constraints.limit == 0
-    });
     let is_useless = |&&(index, host): &&(ReplicaIndex, usize)| {
         get_silence(index) >= delay || constraints.replica_hosts.contains(&host)
     };
     if let Some(&(index, _)) = surplus.iter().find(is_useless) {
         return Some(WitnessStep::Remove(index));
     }
-    if let Some((witness, machine)) = next_index.zip(new_host)
-        && membership.iter_witnesses().count() < MAX_WITNESS_COUNT
-    {
+    if let Some((witness, machine)) = next_index.zip(new_host) {
         return Some(WitnessStep::Add { witness, machine });
     }
     // A witness that works stays until its successor votes.

@@ -47,7 +47,7 @@ impl ParticipantId {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Revision {
-    /// Counts the forced decisions, so that one prevails over whatever the absent voters have decided.
+    /// Grows with each forced decision and each restore, which thus prevail over what absent machines have decided.
     pub generation: u32,
     pub number: u64,
     /// The recent proposals and the acceptors that they have enrolled, each with the number of its revision.

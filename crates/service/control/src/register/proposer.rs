@@ -38,6 +38,7 @@ pub struct Proposer<Value> {
     rule: QuorumRule,
     base: Value,
     blank_ids: BTreeSet<ParticipantId>,
+    min_generation: u32,
     /// The value that may be chosen as the successor of its base, and the quorum of that base.
     proposal: Option<(Value, Quorum)>,
     phase: Phase<Value>,
@@ -54,7 +55,22 @@ impl<Value: RegisterValue> Proposer<Value> {
         blank_ids: BTreeSet<ParticipantId>,
     ) -> Self {
         let (ballot, agreements) = (Ballot { round: 0, proposer: id }, BTreeMap::new());
-        Self { ballot, rule, base, blank_ids, proposal: None, phase: Phase::Idle, agreements }
+        Self {
+            ballot,
+            rule,
+            base,
+            blank_ids,
+            min_generation: 0,
+            proposal: None,
+            phase: Phase::Idle,
+            agreements,
+        }
+    }
+
+    /// If every voter is blank, all may be older copies, and the value must prevail over the decisions that they
+    /// lack. It then gets at least `generation`, which must exceed those of earlier such values.
+    pub fn set_restore_generation(&mut self, generation: u32) {
+        self.min_generation = generation;
     }
 
     /// The latest value that is known to be chosen.
@@ -82,7 +98,18 @@ impl<Value: RegisterValue> Proposer<Value> {
     pub fn propose_value(&mut self, mut value: Value) -> RegisterRequest<Value> {
         let is_forced = matches!(self.rule, QuorumRule::Forced(_));
         let ids = self.blank_ids.iter().copied().chain([self.ballot.proposer]);
-        value.set_revision(self.base.revision().build_successor(is_forced, ids));
+        let is_restored = self.min_generation > 0
+            && self
+                .base
+                .get_quorum()
+                .voters
+                .iter()
+                .all(|voter| self.agreements.get(voter) == Some(&true));
+        let mut revision = self.base.revision().build_successor(is_forced || is_restored, ids);
+        if is_restored {
+            revision.generation = revision.generation.max(self.min_generation);
+        }
+        value.set_revision(revision);
         self.proposal = Some((value.clone(), self.base.get_quorum()));
         self.start_accepting(value)
     }

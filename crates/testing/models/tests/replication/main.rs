@@ -1,6 +1,7 @@
 //! Bounded models of the rules in `docs/spec/replication.md`.
 
 mod copies;
+mod duplicate_process;
 mod eras;
 mod membership;
 mod register;

@@ -2,7 +2,8 @@
 //!
 //! Invariant: after a restart of the whole shard, a witness gets no frontier until its own has been compared
 //! with the position at which the log resumed. The log stores that position for each witness that has not
-//! answered. So if one knows a frontier that high, the shard has lost saved entries.
+//! answered. So if one knows a frontier that high, the shard has lost saved entries. The check outlasts
+//! the removal of its witness, whose agent then answers from the disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,7 @@ pub struct WitnessChecks {
     pub bounds: WitnessBounds,
     /// The entry that last changed `bounds`.
     pub change_lsn: Lsn,
-    /// Whether the cluster map has the address of a witness in `bounds`.
+    /// Whether the cluster map has the address of a current witness in `bounds`.
     pub is_answer_expected: bool,
 }
 
@@ -60,11 +61,14 @@ impl WitnessChecks {
     pub fn compute_bounds(&self, context: &ReplicaContext, has_restarted: bool) -> WitnessBounds {
         let (end, members) =
             (*context.node.executed_position(), context.node.configuration().list_witnesses());
-        let bounds = list_witnesses(context).into_iter().filter_map(|witness| {
+        let current = list_witnesses(context);
+        let witnesses = BTreeSet::from_iter(current.iter().chain(self.bounds.keys()).copied());
+        let bounds = witnesses.into_iter().filter_map(|witness| {
             // A later era has abandoned whatever the witness knows.
             let stored =
                 self.bounds.get(&witness).filter(|bound| bound.term.era() == end.term.era());
             let bound = match members.contains(&witness) {
+                _ if !current.contains(&witness) => *stored?,
                 true => stored.copied().or(has_restarted.then_some(end))?,
                 false => stored.copied().unwrap_or(LogPosition { lsn: Lsn(1), ..end }),
             };
@@ -95,15 +99,19 @@ impl WitnessChecks {
     pub fn update_node(&mut self, context: &mut ReplicaContext) {
         let (shard, members) =
             (context.config.shard, context.node.configuration().list_witnesses());
+        let current = list_witnesses(context);
         let has_address =
-            |&index: &_| context.cluster_map.get_address(ReplicaId { shard, index }).is_some();
-        self.is_answer_expected = self.bounds.keys().any(has_address);
-        for &witness in self.bounds.keys().filter(|witness| !members.contains(witness)) {
+            |&&index: &&_| context.cluster_map.get_address(ReplicaId { shard, index }).is_some();
+        let awaited = Vec::from_iter(
+            current.iter().filter(|it| self.bounds.contains_key(it)).filter(has_address),
+        );
+        self.is_answer_expected = !awaited.is_empty();
+        for &witness in awaited.into_iter().filter(|witness| !members.contains(witness)) {
             context.node.query_witness(witness);
         }
         // If a failover lost the end of a check, this leader's frontier would fail its repetition.
         if context.node.frontier().lsn >= self.change_lsn {
-            let checked = &list_witnesses(context) & &members;
+            let checked = &current & &members;
             let checked = checked.into_iter().filter(|witness| !self.bounds.contains_key(witness));
             context.node.set_checked_witnesses(checked.collect());
         }
