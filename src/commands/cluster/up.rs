@@ -146,6 +146,7 @@ impl StartOptions {
                 );
             }
         }
+        operator.confirm_eras(&Vec::from_iter(cluster.list_shards()))?;
         if let Some(error) = settings_error.flatten() {
             anyhow::bail!("the cluster is up, but its rebuild settings did not change: {error}");
         }

@@ -141,7 +141,24 @@ impl Operator<'_> {
         self.wait_until(shard, "the shard to serve", |statuses| {
             let leader = find_leader(statuses, shard)?;
             self.try_request(leader, &AdminRequest::AcceptRollback).then_some(())
-        })
+        })?;
+        self.confirm_eras(&[shard])
+    }
+
+    /// Gives the cluster map the eras in which `shards` serve. Agents never do that by themselves, because the
+    /// copies of removed members begin an era too when they start.
+    pub fn confirm_eras(&self, shards: &[ShardId]) -> Result<(), AgentError> {
+        let replicas = shards.iter().flat_map(|&shard| self.list_replicas(shard));
+        let (statuses, state) =
+            (fetch_statuses(self.deployment, replicas)?, self.deployment.get_state());
+        self.deployment.publish_eras(shards.iter().filter_map(|&shard| {
+            let status = &statuses[&find_leader(&statuses, shard)?];
+            // The era would drop a replica that only other copies of the state have.
+            let mut copies = status.log.membership.voters.union(&status.log.membership.excluded);
+            let is_complete =
+                copies.all(|&index| state.find_host(ReplicaId { shard, index }).is_some());
+            (status.is_serving && is_complete).then_some((shard, status.log.frontier.term.era()))
+        }))
     }
 
     /// Fails unless `member` is a current replica.
