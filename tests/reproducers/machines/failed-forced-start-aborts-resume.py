@@ -48,7 +48,8 @@ def test_resumption():
     print(output)
     require("absent" not in output and "cannot resume" not in output, "the plan lacks a member")
     assert IS_CONTROL or command.returncode and "shard 0: timed out" in output
-    return "s1r2 leads" not in output
+    # The leadership can move while the command waits for shard 0.
+    return not re.search(r"s1r\d leads", output)
 
 
 run_reproducer(test_resumption)
