@@ -9,6 +9,8 @@
 **Fix.** The disk of an added shard has a record that makes its first leader skip a random count of 2^38 to 2^39 ids, as in a new era. All replicas still start from one image, so no
 command has to distribute a random number. Two histories overlap with a probability of the ids that they used divided by 2^38, as two eras do.
 
+The first version skipped again if a check of another shard was pending, which the checker reported as `wrong-grant`. The one skip now serves for both.
+
 **Not built.** A floor that grows with the wall clock would also cover the unnoticed rollbacks of LOSS-23. It needs a trusted clock in the server, and makes every id large after any restart.
 
 **Cost.** The inode numbers of an added shard start above 2^38.

@@ -1,5 +1,4 @@
 # Bug: LOSS-86
-# Race: the first `register` must come between the copy of the consumers and the opening of the shard
 # Seconds: 25
 # Cores: 1
 """A consumer registers while `add-shards` is about to open a shard. Files are then created there, and the consumer

@@ -306,10 +306,11 @@ impl ExecutedState {
     /// Once per era, skips the ids that an abandoned history may have granted. Clients that hold those
     /// can then use them.
     pub fn skip_abandoned_ids(&mut self, context: &mut ReplicaContext) -> TaskResult {
-        match self.find_new_era(context)? {
-            Some(era) => self.skip_random_ids(context, Some(era)),
-            None => Ok(()),
-        }
+        let Some(era) = self.find_new_era(context)? else { return Ok(()) };
+        self.skip_random_ids(context, Some(era))?;
+        // The first skip of an added shard also serves for its pending checks.
+        self.rollback_detector.has_skipped_ids |= era == Era(0);
+        Ok(())
     }
 
     /// Returns the current era, unless a leader has served in it. Era 0 is new only for an added shard.
