@@ -17,7 +17,7 @@
   - Mounting without `default_permissions`. Nothing would check a FIFO or a socket.
 - **Cost:** One more system call of the mount for each check of another user's inode. An `fgetxattr` after an `fstat` and a change of the mode can return three entries instead of `ENODATA`.
 - **A wrong first version:** It waited for a refresh between its read and its reply, which is when changes reach the kernel. A few calls of `access` in each second then combined an old mode with a
-  new group. The wait now precedes the read. A tester then found that it repeated the read for owners that did not matter to the caller, until `ESTALE`, and that it
+  new group. The wait now precedes the read, and only a group that was recorded before the wait counts as the kernel's: without that, 2 of 10 runs of the test had a wrong grant. A tester then found that it repeated the read for owners that did not matter to the caller, until `ESTALE`, and that it
   returned an ACL with an empty mask, which Linux ignores (`mount/open-fails-during-harmless-change.py`).
 - **What remains (WRONG-125):** The kernel reads the inode's group after the mount's last reply, without a lock, as it does on ext4. If the mode or the ACL and then the group change while the caller waits for a core,
   it combines the old permissions with the new group. Callers of the lowest priority on a busy core show that, also without this fix. The kernel does not

@@ -66,7 +66,9 @@ impl MountState {
         node: INodeNo,
         check: &AclCheck,
     ) -> Result<Bytes, Error> {
+        let get_recorded = || self.update_node(node, |node| node.last_attributes.into());
         for attempt in 0..MAX_CHECK_ATTEMPTS {
+            let applied = get_recorded()?;
             // It can wait for a change, so it precedes the read.
             self.prevent_acl_caching(caller.thread, node, attempt > 0).await;
             let (permissions, mut value) = self.read_checked_state(node, check).await?;
@@ -78,12 +80,16 @@ impl MountState {
                 // It means the same as no ACL, but the kernel uses it instead of its mode.
                 value = Acl::from_mode(permissions.mode).encode();
             }
-            // The kernel applies an ACL to the owner and the group of its copy.
-            let last = self.update_node(node, |node| node.last_attributes)?;
+            // The kernel applies an ACL to the owner and the group of its copy, which is `applied` or a later state.
+            let has_same_class = |copy: Permissions| {
+                Ok::<_, Error>(
+                    (copy.uid, copy.gid) == (permissions.uid, permissions.gid)
+                        || caller.has_same_class(copy, permissions)?,
+                )
+            };
             if value.is_empty()
-                || (last.uid, last.gid) == (permissions.uid, permissions.gid)
                 || self.get_purpose(caller.thread).is_some()
-                || caller.has_same_class(last.into(), permissions)?
+                || has_same_class(applied)? && has_same_class(get_recorded()?)?
             {
                 return Ok(value);
             }
