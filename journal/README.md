@@ -71,6 +71,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## Clients and the mount
 
+- [The length of a file's object is its size](object-length.md)
 - [The client core](client.md)
 - [A client that works in batches](client-batches.md)
 - [The client's state for large backlogs](client-state.md)
@@ -145,6 +146,8 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## The quality of the tests
 
+- [Checks that had been loosened](loosened-checks.md)
+- [A second reading of the tests and promises that changed with the fixes since 8d901c25](review-of-fixes.md)
 - [Running all tests together](test-scheduling.md)
 - [Promise audit](promise-audit.md)
 - [Seeded bugs](seeded-bugs.md)
@@ -155,6 +158,7 @@ describes the code at the time of its decision, and the pages in `docs/` describ
 
 ## Speed
 
+- [What the fixes since 8d901c25 cost](cost-of-fixes.md)
 - [Where the time goes](time-tables.md)
 - [A run measures where its time went](time-report.md)
 - [The cost of simulated drives and crash records](crash-record-cost.md)

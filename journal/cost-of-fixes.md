@@ -1,29 +1,40 @@
-# What the correctness fixes cost
+# What the fixes since 8d901c25 cost
 
-`flushline run campaigns/nightly.toml` (seed 1) with release builds of 7c3aa55b and of a later commit, alternately, three runs each, on an
-otherwise idle virtual machine with 32 AMD EPYC cores. All runs gave `pass`. The runs are in their order, and those of 7c3aa55b alternated with
-those of 981b79dc. In the other four series, 7c3aa55b took 85.8 to 87.4 s. Later commits change only the mount, `remove-machine` and one rule of the checker.
+Release builds ran alternately on an idle VM with 32 AMD EPYC cores, three times each. A cell has the median and the range. Each bug's note has its costs in availability and formats.
 
-| | 7c3aa55b | f9bff599 | c81f2fd3 | d8806914 | 64dc143f | 981b79dc |
-|---|---|---|---|---|---|---|
-| Wall time, s | 87.0, 86.0, 85.5 | 95.8, 96.0, 95.8 | 95.6, 96.4, 95.8 | 88.9, 89.0, 88.8 | 89.0, 89.8, 89.4 | 89.8, 89.4, 88.6 |
-| CPU time, s | 722, 668, 657 | 788, 784, 796 | 792, 801, 787 | 782, 783, 778 | 761, 830, 792 | 779, 776, 707 |
-| CPU time per operation, µs | 111, 104, 102 | 108 to 110 | 110, 110, 109 | 117, 117, 116 | | 116, 115, 106 |
-| Failover stall, p50, ms | 126, 122, 124 | 128, 127, 130 | 136, 137, 137 | 133, 134, 133 | 134, 134, 135 | 134, 133, 131 |
-| Stall without a quorum, p50, ms | 104, 97, 96 | 304, 333, 320 | 339, 312, 341 | 200, 198, 209 | 203, 210, 205 | 208, 210, 202 |
-| Latency net of outages, p99, ms | 299, 315, 291 | 1,163, 1,180, 1,212 | 1,122, 1,188, 1,180 | 424, 424, 432 | 393, 430, 428 | 408, 389, 416 |
-| Healthy latency, p99, ms | 23.7, 23.0, 22.9 | | 31.2, 31.4, 32.3 | 28.8, 28.9, 29.1 | 28.4, 29.1, 28.9 | 28.7, 28.5, 28.3 |
+## The nightly
 
-By the medians, at 981b79dc the nightly takes 4% longer and 16% more CPU time, an operation 11% more, and a failover 9 ms more. The ranges of
-the CPU time overlap. The restart of a whole shard takes 110 ms more. The fixes were not measured one by one, but the columns suggest two causes:
+`flushline run campaigns/nightly.toml --seed N`, with the seeds 9101 to 9103. All six runs passed, without a timeout or a refusal.
 
-- f9bff599 made a restarted shard wait up to 1 s for its peers' rollback checks. With the start records of LOSS-28, d8806914 waits 100 ms.
-- c81f2fd3 added the second durable write of LOSS-21 to each commit. The simulated drives of the nightly are fast. On a disk whose flushes
-  dominate, a commit and a vote take twice as long.
+| Measure | `8d901c25` | `cbe5ec28` |
+|---|---|---|
+| Command to verdict, s | 82.9 (82.6 to 83.3) | 82.6 (82.5 to 83.2) |
+| CPU time, s | 976 (955 to 987) | 979 (977 to 982) |
+| Stall, p50, ms | 128 (126 to 129) | 127 (127 to 128) |
+| Healthy latency, p99, ms | 28.3 (25.0 to 29.8) | 27.6 (27.3 to 29.7) |
 
-An earlier series, of a5ed2843 on a busy host, took 101 to 103 s against 93 to 97 s.
+## A mount with a data directory
 
-Two costs that the nightly does not show, each seen once by an independent tester:
+The default cluster of `cluster up` and a local data directory, with `FLUSHLINE_TRUST_CLOCK=1`. The commands are `scripts/measure-data`, a loop of `flock` and unlock, and
+`scripts/measure-mount /usr/include`. The later fixes of ACL checks and of the second read are not in `eb209a90`, and were not timed. Neither was NFS, where each write is now synchronous.
 
-- With flushes of 100 ms, a `rolling-restart` took 23 s instead of 3.6 s. That was before the fix of HANG-67, and was not measured again.
-- The upgrade starts an era, so a follower that is only ten entries behind gets a whole snapshot. 7c3aa55b sent it the log.
+| Measure | `8d901c25` | `eb209a90` |
+|---|---|---|
+| Create a file of 4 KiB, ms | 4.6 (3.5 to 5.3) | 4.1 (3.4 to 4.2) |
+| Read it, µs | 653 (620 to 670) | 741 (696 to 781) |
+| Write 1 GiB in calls of 1 MiB, MiB/s | 1,169 (306 to 1,183) | 1,093 (1,076 to 1,159) |
+| Write in calls of 4 KiB, MiB/s | 99 (87 to 101) | 79 (52 to 82) |
+| Read 1 GiB a second time, MiB/s | 1,983 (1,915 to 2,046) | 1,201 (1,018 to 1,280) |
+| Lock and unlock, ms | 2.42 (2.33 to 2.54) | 2.41 (2.40 to 2.56) |
+| `ls -lR`, s | 10.6 (10.3 to 11.1) | 12.4 (12.3 to 13.5) |
+
+## A mount on a virtual machine, by default
+
+Without `FLUSHLINE_TRUST_CLOCK=1` it has no leases (WRONG-97). The command is `scripts/measure-mount /usr/include/linux`, without a data directory.
+
+| Measure | `8d901c25` | `cbe5ec28` |
+|---|---|---|
+| `stat` at depth 9, ms | 0.54 (0.49 to 0.56) | 6.6 (6.0 to 7.4) |
+| Create at depth 9, ms | 1.9 (1.7 to 1.9) | 8.7 (8.1 to 9.1) |
+| `ls -lR`, s | 0.51 (0.46 to 0.53) | 7.1 (7.1 to 7.8) |
+| `cp -a --attributes-only`, s | 3.6 (3.6 to 3.8) | 7.4 (7.4 to 8.0) |
