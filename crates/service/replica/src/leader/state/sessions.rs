@@ -431,7 +431,7 @@ impl Sessions {
     /// Call it at each cleanup, which was due `delay` before `now`.
     pub fn advance_clock(&mut self, now: Timestamp, delay: Duration) {
         self.cleanup_time = now;
-        if delay > MAX_CLEANUP_DELAY {
+        if delay > MAX_CLEANUP_DELAY && !Mutant::TimeoutCountsPause.is_active() {
             for (_, session) in &mut self.loaded {
                 session.active_at = now.min(session.active_at + delay);
             }
