@@ -93,7 +93,7 @@ impl RestoreArguments {
         config.first_inode_number = Some(first_inode_number);
         let deployment = Deployment::create(directory, config, inventory.as_ref(), &[])?;
         backup.restore_cluster(&deployment, |bytes| report_progress("restored", bytes))?;
-        let summary = self.options.wait_until_serving(deployment, timeout)?;
+        let summary = self.options.finish_creation(deployment, timeout)?;
         Ok(format!("restored {} records; {summary}", manifest.count_records()))
     }
 }

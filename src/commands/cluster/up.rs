@@ -73,7 +73,8 @@ impl Arguments {
                     None,
                     self.disk == Some(DiskKind::Simulated),
                 );
-                Deployment::start(directory, config, inventory.as_ref())?
+                let deployment = Deployment::start(directory, config, inventory.as_ref())?;
+                return self.options.finish_creation(deployment, timeout);
             }
             Some(mut config) => {
                 let test_config = TestConfig::from_deployment(&config)?;
@@ -113,7 +114,34 @@ impl StartOptions {
         self.inventory.as_deref().map(Inventory::read_file).transpose().map_err(reject_input)
     }
 
-    pub fn wait_until_serving(
+    /// Like [`Self::wait_until_serving`]. Once detached, the agents would place witnesses by the default settings.
+    pub fn finish_creation(
+        &self,
+        deployment: Deployment,
+        timeout: Duration,
+    ) -> anyhow::Result<String> {
+        if self.rebuild.has_value() {
+            // After a failure, the wait repeats it and reports the error.
+            _ = self.store_settings(&Operator { deployment: &deployment, timeout });
+        }
+        self.wait_until_serving(deployment, timeout)
+    }
+
+    fn store_settings(&self, operator: &Operator) -> anyhow::Result<()> {
+        let deployment = operator.deployment;
+        // A start needs no majority of the machines, but a change does.
+        if let Err(error) = deployment.settle_register(self.rebuild.has_value()) {
+            tracing::warn!(%error, "the machines cannot decide a change");
+        }
+        let mut settings = deployment.get_state().settings;
+        self.rebuild.apply_to(&mut settings);
+        if settings != deployment.get_state().settings {
+            operator.change_settings(|settings| self.rebuild.apply_to(settings))?;
+        }
+        Ok(())
+    }
+
+    fn wait_until_serving(
         &self,
         mut deployment: Deployment,
         timeout: Duration,
@@ -127,14 +155,7 @@ impl StartOptions {
                 "warning: starting without a machine, since {error}. If a shard waits for it, see `cluster resume`"
             );
         }
-        // A start needs no majority of the machines, but a change does.
-        if let Err(error) = deployment.settle_register(self.rebuild.has_value()) {
-            tracing::warn!(%error, "the machines cannot decide a change");
-        }
-        let mut settings = deployment.get_state().settings;
-        self.rebuild.apply_to(&mut settings);
-        let settings_error = (settings != deployment.get_state().settings)
-            .then(|| operator.change_settings(|settings| self.rebuild.apply_to(settings)).err());
+        let settings_result = self.store_settings(&operator);
         if deployment.absent_agents().is_empty() {
             operator.drain_removed_machines()?;
         }
@@ -147,7 +168,7 @@ impl StartOptions {
             }
         }
         operator.confirm_eras(&Vec::from_iter(cluster.list_shards()))?;
-        if let Some(error) = settings_error.flatten() {
+        if let Err(error) = settings_result {
             anyhow::bail!("the cluster is up, but its rebuild settings did not change: {error}");
         }
         // This completes an interrupted `cluster add-shards`.
