@@ -14,6 +14,10 @@ protect the members and disks on every other path by which that state could retu
 A second tester showed that this was not enough. Machines that merely booted with the abandoned state had the later revision, and removed the restored machines. So a decision whose voters are all
 blank, as copies are ([LOSS-94](LOSS-94-old-machine-undoes-setting.md)), now begins a generation, numbered by the clock. `cluster up` makes that decision if every active machine answers.
 
+**What remains.** The restored history uses the abandoned one's member indexes again. If two abandoned members with such indexes boot, they run until their agents have the later map. In one of ten runs
+on busy cores, the shard then stopped, and its status advised `cluster resume`: both new members counted as having lost data. The likely cause is that the old processes acknowledged an entry in their names.
+A process would have to name the era of its membership, which was not tried. `returning-machines-take-indexes-of-new-ones.py` shows it.
+
 **Test.** `tests/reproducers/operator/add-machine-undoes-restore-from-copy.py` and `returning-machines-remove-restored-ones.py`.
 
 **Cost.** None.

@@ -1,9 +1,11 @@
 # Bug: LOSS-89
+# Expected failure: the restored cluster stopped after the return of the machines
+# Race: the abandoned s0r3 and s0r4 must reach the leader before their agents stop them
 # Seconds: 45
 # Cores: 1
 """After a copy, the operator adds machines 3 and 4, drains 0 and 1, and changes a setting. Everything loses power, and 3 and 4 stay
 down. The operator restores the copy on machines 0 to 2, and repeats the move with machines 5 and 6, which get the same machine
-indexes. Machines 3 and 4 boot again. Their later revision replaces the records of 5 and 6, which host two of three replicas.
+indexes. Machines 3 and 4 boot again. The restored history has given their member indexes to the replicas on 5 and 6.
 
 Expected: the restored cluster keeps serving its own history.
 With --control the abandoned history has no change of the setting, and the restored one has it instead.
@@ -50,11 +52,13 @@ def test_return():
         site.start_agent(machine)
     time.sleep(10)
     site.run_command("cluster status", False)
-    site.run_command("cluster machines", False)
+    assert sorted(site.list_machines()) == [0, 1, 2, 5, 6], "the abandoned machines have replaced the new ones"
     result = site.run_command("fs --timeout 15 ls /", False)
     if result.returncode:
         print("the restored cluster stopped after the return of the machines")
-    return result.stdout.split() != ["after-restore", "initial"]
+        return True
+    assert result.stdout.split() == ["after-restore", "initial"]
+    return False
 
 
 run_reproducer(test_return)
