@@ -17,7 +17,7 @@ pub mod verification;
 
 pub use exporter::serve_metrics;
 pub use machine_names::MachineName;
-pub use maintenance::Operator;
+pub use maintenance::{Operator, SkippedWitnesses};
 pub use metrics::encode_metrics;
 pub use placement::PlacementReport;
 pub use status::{ClusterReport, LinkReport, ReplicaReport, ShardReport, WitnessReport};

@@ -16,6 +16,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The witnesses that were not restarted, each with the error of its agent. They may still run.
+pub type SkippedWitnesses = Vec<(ReplicaId, AgentError)>;
+
 pub struct Operator<'a> {
     pub deployment: &'a Deployment,
     /// Limits each wait, such as that for one replica to catch up.
@@ -77,7 +80,7 @@ impl Operator<'_> {
 
     /// Restarts each replica of `shard` in turn, and gives the leadership back at the end. It skips
     /// the members that a rebuild removes meanwhile, and includes those that it adds.
-    pub fn restart_shard(&self, shard: ShardId) -> Result<(), AgentError> {
+    pub fn restart_shard(&self, shard: ShardId) -> Result<SkippedWitnesses, AgentError> {
         let (leader, mut restarted) = (self.wait_until_healthy(shard)?, BTreeSet::new());
         loop {
             self.deployment.refresh_state()?;
@@ -91,21 +94,36 @@ impl Operator<'_> {
             })?;
             restarted.insert(replica);
         }
-        self.restart_witnesses(shard)?;
-        self.ignore_error_if_removed(leader, self.transfer_leadership(leader))
+        let skipped = self.restart_witnesses(shard)?;
+        self.ignore_error_if_removed(leader, self.transfer_leadership(leader)).map(|()| skipped)
     }
 
     /// Restarts each witness while all replicas are healthy, so that no commit needs one. It skips a
-    /// witness whose agent does not answer, because the other agents replace that.
-    fn restart_witnesses(&self, shard: ShardId) -> Result<(), AgentError> {
+    /// witness whose agent does not answer, because a lost machine may keep it until the rebuild delay.
+    fn restart_witnesses(&self, shard: ShardId) -> Result<SkippedWitnesses, AgentError> {
+        let mut skipped = Vec::new();
         for witness in self.deployment.get_state().topology.list_witnesses(shard) {
             self.wait_until_healthy(shard)?;
-            match self.deployment.restart_server(witness, RestartMode::KeepDisk) {
-                Err(AgentError::Unreachable { .. } | AgentError::NotRunning) => {}
-                result => self.ignore_error_if_removed(witness, result)?,
+            let result = self.deployment.restart_server(witness, RestartMode::KeepDisk);
+            match self.ignore_error_if_removed(witness, result) {
+                Err(error @ (AgentError::Unreachable { .. } | AgentError::NotRunning)) => {
+                    tracing::warn!(%error, "the witness {witness} was not restarted");
+                    skipped.push((witness, error));
+                }
+                result => result.and_then(|()| self.wait_for_witness(witness))?,
             }
         }
-        Ok(())
+        Ok(skipped)
+    }
+
+    /// Returns once `witness` has opened its disk, or its shard has removed it.
+    pub(crate) fn wait_for_witness(&self, witness: ReplicaId) -> Result<(), AgentError> {
+        let is_open = |statuses: Statuses| statuses.values().any(|it| it.log.role == Role::Witness);
+        self.wait_until(witness.shard, &format!("the witness {witness} to start"), |_| {
+            let is_settled = self.deployment.get_state().topology.is_removed(witness)
+                || fetch_statuses(self.deployment, std::iter::once(witness)).is_ok_and(is_open);
+            is_settled.then_some(())
+        })
     }
 
     /// Returns once the agents have given each open shard the witnesses for which there are machines.
@@ -223,8 +241,9 @@ impl Operator<'_> {
         self.wait_until_healthy(replica.shard).map(drop)
     }
 
-    /// Returns once one round of statuses shows that all peers of `replicas` are healthy. A peer may
-    /// fail during the wait for another shard, or during a transfer of the leadership.
+    /// Returns once one round of statuses shows that all other replicas of the shards of `replicas` are
+    /// healthy. One may fail during the wait for another shard, or during a transfer of the leadership.
+    /// `replicas` may include witnesses.
     pub(crate) fn prepare_restart(&self, replicas: &[ReplicaId]) -> Result<(), AgentError> {
         let deadline = read_running_clock() + self.timeout;
         loop {

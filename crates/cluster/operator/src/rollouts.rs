@@ -8,6 +8,7 @@ use flushline_agent::{AgentError, ClusterSettings, MachineStatus, SecretsRole};
 use flushline_transport::{Rotation, Secrets, TlsIdentity};
 
 use crate::Operator;
+use crate::maintenance::SkippedWitnesses;
 use crate::status::fetch_statuses;
 
 /// An interrupted upgrade may have left an agent in its restart.
@@ -26,10 +27,27 @@ impl Operator<'_> {
     }
 
     pub fn restart_servers(&self) -> Result<(), AgentError> {
-        self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
+        self.restart_shards().map(drop)
+    }
+
+    fn restart_shards(&self) -> Result<SkippedWitnesses, AgentError> {
+        let mut skipped = Vec::new();
+        for shard in self.deployment.get_state().topology.config().list_shards() {
             tracing::info!("restarting shard {shard}");
-            self.restart_shard(shard)
-        })
+            skipped.extend(self.restart_shard(shard)?);
+        }
+        Ok(skipped)
+    }
+
+    /// Fails unless every server has restarted, because each reads the secrets only at its start.
+    fn reload_secrets(&self) -> Result<(), AgentError> {
+        match self.restart_shards()?.first() {
+            None => Ok(()),
+            Some((witness, error)) => Err(AgentError::Failed(format!(
+                "the witness {witness} may still run with its previous secrets: {error}; repeat \
+                 the command once its agent answers, or remove that machine"
+            ))),
+        }
     }
 
     /// Restarts one machine's agent and servers at a time, from the executable installed there.
@@ -43,15 +61,17 @@ impl Operator<'_> {
         }
         for machine in state.list_server_machines() {
             tracing::info!("restarting {}", state.machines[machine].agent.address);
-            let replicas =
-                Vec::from_iter(self.deployment.refresh_state()?.list_hosted_replicas(machine));
-            self.prepare_restart(&replicas)?;
+            let current = self.deployment.refresh_state()?;
+            let members = Vec::from_iter(current.list_hosted_members(machine));
+            self.prepare_restart(&members)?;
             let result = self.deployment.restart_agent(machine, self.timeout);
             let path = self.ignore_error_if_machine_removed(machine, result)?;
             unchanged.extend(path.map(|path| (state.machines[machine].agent.address, path)));
-            replicas
+            members
                 .iter()
-                .try_for_each(|replica| self.wait_until_healthy(replica.shard).map(drop))?;
+                .try_for_each(|member| self.wait_until_healthy(member.shard).map(drop))?;
+            let mut witnesses = current.list_hosted_witnesses(machine);
+            witnesses.try_for_each(|witness| self.wait_for_witness(witness))?;
         }
         Ok(unchanged)
     }
@@ -154,14 +174,14 @@ impl Operator<'_> {
             return Err(explain_roles(&roles));
         }
         self.deployment.distribute_final_secrets(&secrets)?;
-        self.restart_servers()?;
+        self.reload_secrets()?;
         Ok(directory.store_secrets(&secrets)?)
     }
 
     fn apply_rotation(&self, rotation: &Rotation) -> Result<(), AgentError> {
         self.deployment.directory().store_rotation(rotation)?;
         self.deployment.distribute_rotation(rotation)?;
-        self.restart_servers()
+        self.reload_secrets()
     }
 }
 
