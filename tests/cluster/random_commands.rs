@@ -46,17 +46,12 @@ impl CommandSequence {
         self.cluster.run(&format!("cluster {arguments}"));
     }
 
-    /// If a killed command has proposed to open the shard, the repetition completes that proposal, and
-    /// reports that it added none itself.
     fn add_shard(&mut self) {
         let previous_count = self.count_open_shards();
         for _ in 0..=self.random.sample_below(2) {
             self.interrupt_command("add-shards 1");
         }
-        let output = self.cluster.build_command("cluster add-shards 1").output().unwrap();
-        let is_overtaken = output.status.code() == Some(4)
-            && String::from_utf8_lossy(&output.stderr).contains("has opened new shards meanwhile");
-        assert!(output.status.success() || is_overtaken, "{output:?}");
+        self.cluster.run("cluster add-shards 1");
         let shard_count = self.cluster.get_status()["shards"].as_array().unwrap().len();
         assert!(shard_count > previous_count, "no shard was added");
         assert_eq!(self.count_open_shards(), shard_count);

@@ -40,7 +40,7 @@ pub fn add_shard(environment: &Environment, mut random: Random) -> Vec<FaultLog>
     let process = BackgroundProcess::spawn(&mut cluster.build_command("cluster add-shards 1"));
     environment.sleep_between(0, 300, &mut random);
     drop(process);
-    // It adds a second shard if the first command had opened its own.
+    // It adds a second shard if the first command had reported its own.
     cluster.run("cluster add-shards 1");
     environment.shard_count.store(count_shards(cluster), Ordering::Relaxed);
     let run_outage = |script: &&str| {

@@ -118,14 +118,14 @@ fn parse_member_address(text: &str) -> Result<AgentEntry, &'static str> {
 }
 
 impl Command {
-    /// Returns the message for the user.
-    pub fn execute(self, operator: &Operator) -> anyhow::Result<String> {
+    /// Returns the message for the user, unless it has been printed.
+    pub fn execute(self, operator: &Operator) -> anyhow::Result<Option<String>> {
         let apply_to_machine = |name, action: fn(&_, usize) -> Result<(), AgentError>| {
             let machine = operator.select_machine(&name)?;
             action(operator, machine)?;
             anyhow::Ok(operator.deployment.get_state().machines[machine].agent.address)
         };
-        Ok(match self {
+        Ok(Some(match self {
             Self::AddMachine { machine: MachineName::Agent(agent), domain, first_server_port } => {
                 operator.add_machine(AgentEntry { domain, first_server_port, ..agent })?;
                 format!("{} is active", agent.address)
@@ -156,16 +156,7 @@ impl Command {
                 operator.change_address(agent.address, target).map(|()| message)?
             }
             Self::Rebalance => format!("{} replicas were moved", operator.rebalance_replicas()?),
-            Self::AddShards { count } => {
-                let shard_count =
-                    operator.deployment.get_state().topology.open_shard_count() + count;
-                operator.drain_removed_machines()?;
-                anyhow::ensure!(
-                    operator.deployment.grow_cluster(shard_count, operator.timeout)?,
-                    "another command has opened new shards meanwhile, so this one added none"
-                );
-                format!("the cluster has {shard_count} shards")
-            }
+            Self::AddShards { count } => return add_shards(operator, count).map(|()| None),
             Self::Configure(options) => {
                 let settings = match options.has_value() {
                     true => operator.change_settings(|settings| options.apply_to(settings))?,
@@ -179,6 +170,21 @@ impl Command {
                     limit.unwrap_or_default()
                 )
             }
-        })
+        }))
     }
+}
+
+fn add_shards(operator: &Operator, count: u16) -> anyhow::Result<()> {
+    let deployment = operator.deployment;
+    let shards = deployment.select_added_shards(count)?;
+    if shards.start < deployment.get_state().topology.open_shard_count() {
+        eprintln!("an interrupted command has already added these shards; a further one adds more");
+    }
+    operator.drain_removed_machines()?;
+    let Some(record) = deployment.add_shards(shards.clone(), operator.timeout)? else {
+        anyhow::bail!("another command has opened new shards meanwhile, so this one added none");
+    };
+    println!("the cluster has {} shards", shards.end);
+    // After a failure, the record makes the repetition report the same shards.
+    Ok(record.remove()?)
 }

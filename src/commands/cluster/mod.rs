@@ -112,7 +112,11 @@ impl Command {
                 return Ok(serve_metrics(open_metrics_listener(address)?, &directory)?);
             }
             Self::Placement(command) => {
-                command.execute(&options.create_operator(&options.attach_deployment()?))?
+                let deployment = options.attach_deployment()?;
+                let Some(message) = command.execute(&options.create_operator(&deployment))? else {
+                    return Ok(());
+                };
+                message
             }
             Self::Jobs(command) => {
                 command.execute(&options.create_operator(&options.attach_deployment()?))?

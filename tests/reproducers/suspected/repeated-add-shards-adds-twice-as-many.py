@@ -1,5 +1,4 @@
 # Bug: WRONG-113
-# Expected failure: the cluster has 3 shards instead of 2
 # Race: the command must be killed between the opening of the shard and its own exit
 # Seconds: 25
 # Cores: 1

@@ -19,7 +19,7 @@ mod state_files;
 pub use compatibility::format_wire_versions;
 pub use config::DeploymentConfig;
 pub use deployment::client_nodes::{NodeList, NodeRegistry, NodeReport, format_shards};
-pub use deployment::{Deployment, PendingReply, RemovedDisk};
+pub use deployment::{Deployment, OpeningRecord, PendingReply, RemovedDisk};
 pub use flushline_control::{
     AgentEntry, AgentRole, ClusterSettings, ClusterState, MachineId, MachineRecord, MachineStatus,
     RebuildBlocker, assign_witnesses,

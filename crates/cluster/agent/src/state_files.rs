@@ -177,7 +177,7 @@ pub(crate) fn remove_restore_marker(directory: &ClusterDirectory) -> Result<(), 
     remove_file(directory, RESTORE_MARKER_FILE)
 }
 
-fn remove_file(directory: &ClusterDirectory, name: &str) -> Result<(), FileError> {
+pub(crate) fn remove_file(directory: &ClusterDirectory, name: &str) -> Result<(), FileError> {
     let path = directory.path().join(name);
     match fs::remove_file(&path).and_then(|()| File::open(directory.path())?.sync_all()) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(FileError::new(&path, error)),

@@ -9,6 +9,7 @@ use flushline_transport::read_running_clock;
 
 use super::Deployment;
 use super::client_nodes::NodeRegistry;
+use super::opening_record::OpeningRecord;
 use crate::message::{ApplyState, BRIEF_TIMEOUT, PrepareShards};
 use crate::{AgentError, ClusterState, MachineStatus};
 
@@ -19,17 +20,49 @@ impl Deployment {
     /// `timeout` limits the wait for the leader of each new shard. Returns false if another call has
     /// opened shards since the last refresh of the state, so that these are not all this call's.
     pub fn grow_cluster(&self, shard_count: u16, timeout: Duration) -> Result<bool, AgentError> {
-        self.continue_growth(self.get_state().topology.open_shard_count()..shard_count, timeout)
+        let previous_count = self.get_state().topology.open_shard_count();
+        self.open_shards(&self.prepare_opening(shard_count, timeout)?, previous_count)
     }
 
-    fn continue_growth(&self, shards: Range<u16>, timeout: Duration) -> Result<bool, AgentError> {
-        let shard_count = shards.end;
+    /// Returns the shards that a command adds if it is asked for `count`. These are the shards of an
+    /// earlier command with the same `count`, if that has opened them and ended before its report.
+    pub fn select_added_shards(&self, count: u16) -> Result<Range<u16>, AgentError> {
+        let open_count = self.get_state().topology.open_shard_count();
+        let unreported = OpeningRecord::find_abandoned(&self.directory, self.manifest.id)?
+            .filter(|shards| shards.end == open_count && shards.len() == usize::from(count));
+        Ok(unreported.unwrap_or(open_count..open_count + count))
+    }
+
+    /// Opens `shards`, which [`Self::select_added_shards`] has returned. The caller reports that, and then
+    /// removes the record. Returns `None` if the opening is another command's.
+    pub fn add_shards(
+        &self,
+        shards: Range<u16>,
+        timeout: Duration,
+    ) -> Result<Option<OpeningRecord>, AgentError> {
+        let opened = self.prepare_opening(shards.end, timeout)?;
+        let record = OpeningRecord::store(&self.directory, self.manifest.id, shards.clone())?;
+        if self.open_shards(&opened, shards.start)?
+            || record.is_inherited && self.get_state().topology.open_shard_count() == shards.end
+        {
+            return Ok(Some(record));
+        }
+        record.remove()?;
+        Ok(None)
+    }
+
+    /// Executes all steps but the last. Returns the state in which `shard_count` shards are open.
+    fn prepare_opening(
+        &self,
+        shard_count: u16,
+        timeout: Duration,
+    ) -> Result<ClusterState, AgentError> {
         let (mut growth, first_step) =
             Growth::start(&*self.refresh_state()?, shard_count, !self.has_private_agent())?;
         let mut step = first_step;
         loop {
-            if let GrowthStep::Open { state } = &step {
-                return self.open_shards(state, shards.start);
+            if let GrowthStep::Open { state } = step {
+                return Ok(state);
             }
             if let Err(error) = self.execute_growth_step(&mut growth, &step, timeout) {
                 // The commit of a killed call can be completed after this one has started.
@@ -37,7 +70,7 @@ impl Deployment {
                     matches!(step, GrowthStep::Prepare { .. } | GrowthStep::Commit { .. })
                         && self.refresh_state()?.topology.shard_count() == shard_count;
                 return if is_overtaken {
-                    self.continue_growth(shards, timeout)
+                    self.prepare_opening(shard_count, timeout)
                 } else {
                     Err(error)
                 };

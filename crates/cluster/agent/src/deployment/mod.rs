@@ -10,6 +10,7 @@ mod growth;
 mod lifecycle;
 mod links;
 mod manifest;
+mod opening_record;
 mod removed_disks;
 mod restore;
 mod servers;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 pub(crate) use self::links::AgentLinks;
 pub use self::links::PendingReply;
 pub(crate) use self::manifest::Manifest;
+pub use self::opening_record::OpeningRecord;
 pub use self::removed_disks::RemovedDisk;
 use crate::message::{
     ConfirmErasure, CountCores, GetStatus, ReadClock, ReplaceDisk, RestartServer, SetPollInterval,
