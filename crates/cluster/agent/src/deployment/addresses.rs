@@ -7,7 +7,7 @@ use flushline_transport::BlockingConnection;
 
 use super::Deployment;
 use crate::inventory::resolve_new_address;
-use crate::message::{CheckOpen, ClassifyStoredSecrets, IdentifyMachine, IsRotating};
+use crate::message::{CheckOpen, ClassifyStoredSecrets, GetState, IdentifyMachine, IsRotating};
 use crate::service::build_stale_rotation_error;
 use crate::{AgentError, Request, SecretsRole};
 
@@ -23,7 +23,9 @@ impl Deployment {
         address: SocketAddr,
         machine_index: usize,
     ) -> Result<(), AgentError> {
-        self.call_address(address, CheckOpen { machine_index, state: (*self.get_state()).clone() })
+        let mut state = (*self.get_state()).clone();
+        state.move_machine(machine_index, address);
+        self.call_address(address, CheckOpen { machine_index, state })
     }
 
     /// Returns an error for each agent whose rotation is not the cluster's. Such an agent left before
@@ -83,6 +85,32 @@ impl Deployment {
             .id
             .call_agent(&mut connection, None, request)
             .map_err(AgentError::from_failure)
+    }
+
+    /// Refreshes the state. If no agent answers at its known address, it asks at the current addresses of
+    /// the host names. Only the agents' states move a machine, so the monitor token suffices.
+    pub(super) fn find_running_agents(&self) -> Result<(), AgentError> {
+        if self.merge_agent_states()?.len() < self.list_agents().len() {
+            return Ok(());
+        }
+        let (mut resolved, mut moved_agents) = ((*self.get_state()).clone(), Vec::new());
+        for agent in self.list_agents() {
+            if let Some(address) = resolve_new_address(&resolved.machines[agent].agent) {
+                resolved.machines[agent].agent.address = address;
+                self.connect_agent(&resolved, agent)?;
+                moved_agents.push(agent);
+            }
+        }
+        if moved_agents.is_empty() {
+            return Ok(());
+        }
+        let replies =
+            self.call_briefly(GetState { known_digest: self.get_state().compute_digest() });
+        moved_agents
+            .into_iter()
+            .try_for_each(|agent| self.connect_agent(&self.get_state(), agent))?;
+        replies.values().flatten().flatten().try_for_each(|state| self.merge_state(state))?;
+        self.refresh_state().map(drop)
     }
 
     /// Moves each machine to the current address of its host name, if the agents confirm the move.

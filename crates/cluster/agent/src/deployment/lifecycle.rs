@@ -280,7 +280,7 @@ impl Deployment {
         }
         let mut deployment = Self::connect(directory, manifest, state, identity)?;
         deployment.is_detached = true;
-        deployment.refresh_state().map(|_| deployment)
+        deployment.find_running_agents().map(|()| deployment)
     }
 
     /// Returns `None` if `directory` has never held a cluster.

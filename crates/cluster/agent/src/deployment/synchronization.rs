@@ -42,7 +42,7 @@ impl Deployment {
     }
 
     /// Returns the agents that did not answer.
-    fn merge_agent_states(&self) -> Result<Vec<usize>, AgentError> {
+    pub(super) fn merge_agent_states(&self) -> Result<Vec<usize>, AgentError> {
         let request = GetState { known_digest: self.get_state().compute_digest() };
         let replies = self.call_briefly(request);
         replies.values().flatten().flatten().try_for_each(|state| self.merge_state(state))?;

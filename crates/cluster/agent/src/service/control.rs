@@ -138,7 +138,8 @@ impl Agent {
                 .as_ref()
                 .is_none_or(|active| active.id == id || active.awaits_controller()),
             "the agent at {} runs another cluster",
-            self.address()
+            // The listen address may be 0.0.0.0, which names no machine.
+            state.machines.get(machine_index).map_or(self.address(), |it| it.agent.address)
         );
         Ok(())
     }
