@@ -8,10 +8,11 @@ use flushline_client::{
     QuotaLimits, QuotaStatus,
 };
 use flushline_protocol::{MAX_DIRECTORY_DEPTH, MAX_QUOTA_COUNT};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use super::client_options::{ClientOptions, block_on};
 use super::cluster::format_table;
+use super::fs::{encode_bytes, escape_bytes};
 use crate::exit::{Exit, reject_input};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -262,7 +263,8 @@ struct Row {
     /// Decimal.
     id: String,
     /// Of a project whose directory the caller can find.
-    path: Option<String>,
+    #[serde(serialize_with = "serialize_path")]
+    path: Option<Vec<u8>>,
     inodes: Option<u128>,
     max_inodes: Option<u64>,
     bytes: Option<u128>,
@@ -292,7 +294,7 @@ async fn print_quotas(
     let cells = rows.into_iter().map(|row| {
         [
             row.kind.into(),
-            row.path.unwrap_or(row.id),
+            row.path.map_or(row.id, |path| escape_bytes(&path)),
             format_cell(row.inodes),
             format_cell(row.max_inodes.map(u128::from)),
             format_cell(row.bytes),
@@ -335,7 +337,7 @@ async fn build_row(
 }
 
 /// Lists each ancestor of `directory`, since no record has a directory's own name.
-async fn find_path(client: &Client, mut directory: InodeId) -> Option<String> {
+async fn find_path(client: &Client, mut directory: InodeId) -> Option<Vec<u8>> {
     let mut names = Vec::new();
     while directory != InodeId::ROOT && names.len() < MAX_DIRECTORY_DEPTH {
         let parent = client.lookup_parent(directory).await.ok()?;
@@ -343,13 +345,17 @@ async fn find_path(client: &Client, mut directory: InodeId) -> Option<String> {
         names.push(loop {
             let mut entries = listing.read_page().await.ok()??.into_iter();
             if let Some(entry) = entries.find(|entry| entry.child.id == directory) {
-                break entry.name.to_string();
+                break entry.name.as_bytes().to_vec();
             }
         });
         directory = parent;
     }
     names.reverse();
-    (directory == InodeId::ROOT).then(|| format!("/{}", names.join("/")))
+    (directory == InodeId::ROOT).then(|| [&b"/"[..], &names.join(&b'/')].concat())
+}
+
+fn serialize_path<S: Serializer>(path: &Option<Vec<u8>>, serializer: S) -> Result<S::Ok, S::Error> {
+    path.as_deref().map(encode_bytes).serialize(serializer)
 }
 
 #[test]

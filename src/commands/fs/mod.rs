@@ -19,9 +19,9 @@ use flushline_client::{
 
 use self::acls::{AclChange, print_acls, read_acls};
 use self::format::{
-    encode_attributes, encode_usage, encode_watch_event, escape_bytes, format_attributes,
-    parse_mode,
+    encode_attributes, encode_usage, encode_watch_event, format_attributes, parse_mode,
 };
+pub use self::format::{encode_bytes, escape_bytes};
 pub use self::stripes::check_stripe_count;
 use self::stripes::create_striped_directory;
 use super::client_options::{ClientOptions, block_on};
