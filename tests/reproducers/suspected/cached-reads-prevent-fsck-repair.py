@@ -1,5 +1,4 @@
 # Bug: HANG-114
-# Expected failure: fsck gives no verdict: True
 # Seconds: 50
 # Cores: 2
 """A resume has left dangling names. No client changes anything, but a mount lists the tree with `find`.

@@ -64,7 +64,7 @@ pub struct SurvivorPage {
     pub records: Vec<StoredRecord>,
 }
 
-/// It is refused unless the shard has executed nothing since `scanned`.
+/// It is refused unless the shard has executed nothing but lease records since `scanned`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CorrectionBatch {
     pub scanned: Lsn,

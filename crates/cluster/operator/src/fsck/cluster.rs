@@ -1,8 +1,8 @@
 //! Reads the records of a running cluster from its leaders.
 //!
 //! A scan is no snapshot. Damage is reported only if every leader was idle before the first scan
-//! and, after the last, has executed nothing and is confirmed by a quorum. All shards were then read in
-//! one state.
+//! and, after the last, has executed nothing but lease records and is confirmed by a quorum. All shards
+//! were then read in one state.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -269,8 +269,7 @@ impl RecordSource for Leaders {
 
     fn check_unchanged(&self) -> Result<(), ClusterError> {
         self.0.par_iter().try_for_each(|leader| {
-            let ReplicaStatus { log, in_doubt_count, .. } = &*leader.initial_status;
-            if *in_doubt_count == 0 && log.appended == log.frontier.lsn {
+            if leader.initial_status.in_doubt_count == 0 {
                 leader.send_corrections(Vec::new(), FileTime::default())
             } else {
                 Err(ClusterError::Changing(leader.shard))

@@ -1,7 +1,7 @@
 //! Logs the corrections of `fsck --repair`.
 //!
 //! They take no locks. The scan that found them saw no transaction in doubt, and they are refused as
-//! soon as any other entry follows that scan.
+//! soon as any other entry follows that scan, except the lease records that readers cause.
 
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::{decode_child, decode_inode};
@@ -29,7 +29,8 @@ impl ExecutedState {
         connection: ConnectionId,
         batch: &mut CorrectionBatch,
     ) -> TaskResult {
-        if context.node.executed_position().lsn != batch.scanned {
+        let unchanged_lsns = self.find_last_change(context)..=context.node.executed_position().lsn;
+        if !unchanged_lsns.contains(&batch.scanned) {
             context.gate.interrupt_admin_request(connection);
             return Ok(());
         }

@@ -90,7 +90,9 @@ impl<'a> LeaseManager<'a> {
                 (key, None) => draft.delete(&key),
             }
         }
+        let unchanged_since = self.state.find_last_change(self.context);
         let lsn = self.state.append_entry(self.context, &EntryLabel::Internal, draft).lsn;
+        self.state.lease_entries = Some((unchanged_since, lsn));
         changes.iter().for_each(|&change| self.state.leases.apply_record_change(change, lsn));
         Ok(())
     }

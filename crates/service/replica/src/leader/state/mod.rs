@@ -60,6 +60,8 @@ pub struct ExecutedState {
     /// The latest prepare of an aborted transaction. While it is not saved, this shard's flushes are
     /// slower than a wound.
     pub last_aborted_prepare: Lsn,
+    /// The latest consecutive entries that have only lease records: the LSN before them, and their last.
+    pub lease_entries: Option<(Lsn, Lsn)>,
     /// The last executed entry at each of the last two cleanups, oldest first.
     pub cleanup_lsns: [Lsn; 2],
     /// Passed from each entry to the next, so that its buffers stay allocated and in the CPU cache.
@@ -73,6 +75,15 @@ impl ExecutedState {
     /// with which a transaction starts, so that none takes locks elsewhere while flushes stall here.
     pub fn get_overdue_lsn(&self) -> Lsn {
         self.last_aborted_prepare.max(self.cleanup_lsns[0])
+    }
+
+    /// Returns the last executed entry that may have more than lease records.
+    pub fn find_last_change(&self, context: &ReplicaContext) -> Lsn {
+        let executed = context.node.executed_position().lsn;
+        match self.lease_entries {
+            Some((previous, last)) if last == executed => previous,
+            _ => executed,
+        }
     }
 
     pub fn load_session(
