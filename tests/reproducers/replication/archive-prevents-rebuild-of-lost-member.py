@@ -1,5 +1,4 @@
 # Bug: HANG-119
-# Expected failure: the lost member is not rebuilt
 # Seconds: 60
 # Cores: 2
 """A lost member must be rebuilt on a machine that has 125% of the shard's size plus its log free.

@@ -246,9 +246,16 @@ pub struct LogStatus {
     /// On a leader, the witnesses that have not answered since the shard restarted, even if they were removed
     /// since. Each may know of a rollback.
     pub unchecked_witnesses: Vec<ReplicaIndex>,
+    /// The part of `used_bytes` that holds the log's archive, which a snapshot omits.
+    pub archived_bytes: u64,
 }
 
 impl LogStatus {
+    /// Returns the space that a copy of this replica occupies on a new member.
+    pub fn compute_copy_bytes(&self) -> u64 {
+        self.used_bytes.saturating_sub(self.archived_bytes)
+    }
+
     /// See [`crate::LogSummary::is_stale_copy_of`].
     pub fn is_stale_copy_of(&self, other: &Self) -> bool {
         let [own_summary, other_summary] = [self, other].map(|log| crate::LogSummary {

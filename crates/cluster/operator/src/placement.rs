@@ -87,8 +87,9 @@ fn list_rebuilds(statuses: &Statuses, leader: ReplicaId) -> impl Iterator<Item =
     let log = &statuses[&leader].log;
     log.membership.learners.iter().map(move |(&index, &replaces)| {
         let learner = statuses.get(&ReplicaId { index, ..leader });
-        let copied_bytes = learner.map_or(0, |status| status.log.used_bytes.min(log.used_bytes));
-        let progress = copied_bytes as f64 / log.used_bytes.max(1) as f64;
+        let total_bytes = log.compute_copy_bytes();
+        let copied_bytes = learner.map_or(0, |status| status.log.used_bytes.min(total_bytes));
+        let progress = copied_bytes as f64 / total_bytes.max(1) as f64;
         RebuildReport { shard: leader.shard, replica: index, replaces, progress }
     })
 }

@@ -537,6 +537,7 @@ impl Node {
                 _ => 0,
             },
             used_bytes: store.map_or(0, Store::used_bytes),
+            archived_bytes: store.map_or(0, Store::get_archived_bytes),
             compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
             integrity: self.integrity.get_status(&self.context),
             flushed_position: store.map(|store| store.flushed_state().last).unwrap_or_default(),

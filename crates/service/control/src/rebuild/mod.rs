@@ -353,7 +353,8 @@ impl Attempt {
 /// Returns the space that a new member needs. The margin is for compactions, and for what the shard gains
 /// during the transfer.
 pub(crate) fn compute_required_bytes(log: &flushline_protocol::LogStatus, log_bytes: u64) -> u64 {
-    log.used_bytes + log.used_bytes / 4 + log_bytes
+    let copy_bytes = log.compute_copy_bytes();
+    copy_bytes + copy_bytes / 4 + log_bytes
 }
 
 fn get_retry_delay(state: &ClusterState) -> Duration {

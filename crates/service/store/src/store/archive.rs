@@ -166,6 +166,11 @@ fn collect_ranges<'a>(
 }
 
 impl Store {
+    /// Returns the part of [`Self::used_bytes`] that the archive occupies.
+    pub fn get_archived_bytes(&self) -> u64 {
+        self.archive.segment_bytes
+    }
+
     /// Applies until the next call, an install or a format.
     pub fn set_log_retention(&mut self, retention: LogRetention) {
         self.archive.retention = retention;
