@@ -38,3 +38,14 @@ Without `FLUSHLINE_TRUST_CLOCK=1` it has no leases (WRONG-97). The command is `s
 | Create at depth 9, ms | 1.9 (1.7 to 1.9) | 8.7 (8.1 to 9.1) |
 | `ls -lR`, s | 0.51 (0.46 to 0.53) | 7.1 (7.1 to 7.8) |
 | `cp -a --attributes-only`, s | 3.6 (3.6 to 3.8) | 7.4 (7.4 to 8.0) |
+
+## A shard with witnesses
+
+An uncached read now needs a third voter (WRONG-119). Five agents ran on loopback, with one shard and two witnesses. The commands are `flushline bench lookup create --count 3000 --outstanding 1`,
+and the same with `--count 1000000 --threads 4 --outstanding 2000`.
+
+| Measure | `8d901c25` | `7a0e41c8` |
+|---|---|---|
+| One lookup, p50, ms | 0.29 (0.28 to 0.30) | 0.38 (0.36 to 0.39) |
+| Lookups per second | 787,000 (785,000 to 844,000) | 711,000 (705,000 to 741,000) |
+| Creates per second | 205,000 (202,000 to 228,000) | 213,000 (211,000 to 217,000) |

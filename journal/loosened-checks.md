@@ -8,7 +8,7 @@ A review of the journal listed checks that had been loosened after they failed, 
 | `failover-test` passed outside state, and blamed starved nodes. | Fixed as [VERDICT-74](bugs/VERDICT-74-outside-state-and-starvation.md). |
 | The final scan skipped the base tables that the drive had not written. | It now reads them if the base image has another modification time than when the run opened it. Silent decay of the host's disk in a table that no server reads is still seen only in one section of 32. It says nothing about the service. |
 | A waiter that ends within 2 s is not `not-idle`. | Kept. The run has always waited, for much longer, until no shard had a waiter, and only then took the final statuses. So a waiter that ends by itself was never a violation, unless it began between those two steps, as in the handover of VERDICT-59. |
-| `open-file-deleted` excuses an open of over 55 s, and jumps of a leader's clock. | Kept. A jump adds only its own length to that time, as it does to the leader's timeout. A client saves a handle within seconds, and the model then keeps the file without this rule. A client that fails to do so is flagged by any deletion in the first 55 s. |
+| `open-file-deleted` excuses an open of over 55 s, and jumps of a leader's clock. | Kept. A jump adds only its own length to that time. The leader no longer counts long jumps (LOSS-87), so this rule is looser than the promise, and no campaign would detect a regression of that fix. A client saves a handle within seconds, and the model then keeps the file without this rule. A client that fails to do so is flagged by any deletion in the first 55 s. |
 | The promise audit misses `waiter-leaks-lock`. | **Still missed.** By the code, its waiters queue 100 ms after a rename began, when the holder is overdue and a waiter has no position to leak, and any later failover drops a leak. But one run each still missed it with final freezes, with a longer timeout of those waiters, and with a last waiter from the command line or from the library, the latter within 40 ms. So that is not the whole cause, and the audit is unchanged. `scenarios/locks/abandoned-waiter.scenario` detects the mutant. |
 
 The audit's other missed mutants, of leases, allowances and ACLs, were not examined again. CI requires the simulator to detect each.

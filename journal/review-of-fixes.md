@@ -62,4 +62,47 @@ No existing test turns leases or witnesses off that did not before, except the s
 - The race of `closed-lock-is-still-reported-on-own-mount.py` and the unit test of a lock's validity were restored in 28662528. Two of the four fixed scripts lost `# Race`; those of WRONG-100 and LOSS-81 keep it.
 - Each remainder above now has a row in the known issues, and checker.md states the exemption. It still has no checker test.
 - The scripts of HANG-115 and HANG-126 keep `# Race`, because they missed their bugs on busy cores. Their rows say so.
-- Changes after cc1ed02a have had no second reader. One is 0c2f3261, which lightens the new campaign on full disks.
+
+## The changes from cc1ed02a to 7a0e41c8
+
+A second reader who wrote none of the changes read the differences. Nothing was built or run. Scripts are in `tests/reproducers`.
+
+### Problems
+
+| Change | Commit | Verdict | Reason |
+|---|---|---|---|
+| The campaign on full disks has 150 operations/s instead of 600, and requires 50% of them instead of 99% | 0c2f3261 | Weakened | Workload and limit changed after it failed on busy cores. It must now accept 75 operations/s instead of 594, and the cause of the refusals is not recorded. It still requires `ENOSPC` and no violation. `loosened-checks.md` omits it. |
+| Both scripts of WRONG-113, and that of SECURITY-43, are fixed but keep `# Race` | 28d436ad, 395a0b5a | As strict, but can pass without the trigger | Three failed preconditions pass. Those of WRONG-113 also ignore the repetition's final exit code, and count shards that are not open. |
+| WRONG-113 from another cluster directory is excepted in machines.md and the manual | 28d436ad | Narrowed, with a row; no test | The remainder is certain by design, but has no expected failure. |
+| `returning-machines-take-indexes-of-new-ones.py` becomes an expected failure and a race | 8b3e9bfa | Weakened, but recorded | The stop is a real bug with a row, and the list of machines and the history are still asserted. But any stop now passes, also a regression, and no fix was tried. The row says "until `cluster resume`", while the journal records only that the status advised it. |
+| LOSS-89 is prevented only after a decision of all active machines | a8ac5d47 | No row | By the code, abandoned machines that return before it still prevail. |
+| The script of HANG-91 accepts any leader of shard 1, instead of `s1r2` | 7ee4b3c5 | Weakened, minor | It changed after one failure. The commit and the comment state a handover that was only assumed. It no longer checks the selected member, nor reads `/a` instead. |
+| limits.md: only jumps of over 750 ms are no silence | 227add09 | Narrowed, with a row; no test | The row of LOSS-87 came in 7a0e41c8. `eviction-saved-by-successor` now requires this remainder, so its fix will fail that scenario. |
+| Checker: `unjustified-eviction` and `open-file-deleted` still count every jump as silence | None | Looser than the promise | A campaign would not detect a regression of LOSS-87. `loosened-checks.md` says that a jump adds its length to the leader's timeout, which is false for long jumps. |
+| `failover-test` lists the mappings of the nodes instead of watching opens | 36987a7c | Stricter for nodes, weakened for the client; no row | It finds writes to dirty pages. By the code, it no longer inspects mappings of the client, although failover-test.md promises "any node or the client reads or maps it". |
+| operations.md: a restart needs healthy "other replicas", instead of "all its peers" | 395a0b5a | Narrowed, minor; no row | The health of witnesses is no longer covered. "No client error" is unchanged. |
+| OTHER-85 is called fixed | 88c529f5 | No row, minor | By its author, four other errors of the agent still name the listen address. |
+| CHANGELOG.md, "Unreleased" | 7a0e41c8 | Overstated or incomplete | WRONG-89 is listed as fixed without "most of", but has a row. The fixes of LOSS-87, LOSS-96 and LOSS-97 are not named. The other statements that were sampled match the code. |
+
+### Accepted
+
+| Change | Commit | Verdict | Reason |
+|---|---|---|---|
+| `dead-holder` and `dead-holder-in-full-cache` sleep instead of jumping the clock | 227add09 | Justified | They required LOSS-87. Durations and expected results are unchanged. |
+| `eviction-saved-by-successor` has 4.2 s of short jumps instead of one of 61 s | 227add09 | Justified | That exceeds the checker's tolerance of 2 s, so the rule is still exercised. Nothing asserts that the eviction follows the stall; the margin is 0.8 s. |
+| The mutant `timeout-counts-pause` also disables the fix of LOSS-87 | 227add09 | Justified | Either mechanism hides a pause, so the old mutant had no effect there. Its scenario is unchanged. |
+| The script of LOSS-90 waits until the old witnesses are removed, not only excluded | a8ac5d47 | Stricter | The report must now come from a removed witness. That rule replaces the deleted row of machines.md. |
+| Two further scripts of LOSS-89, and those of LOSS-88, LOSS-99, WRONG-119 and WRONG-94 | Various | New | The two expected failures among them have rows. |
+| Only an operator's command publishes an era; its unit test is rewritten | a4f87474 | Justified | The old assertion required the regression. The delay is now tested for earlier and later eras. |
+| With witnesses, a read needs a third voter, and witnesses save processes | a8ac5d47 | Stronger | Availability is the recorded cost. |
+| The script of LOSS-76 waits for the gap; that of WRONG-94 runs for 15 s; the unit test of a lock's validity is back | 28662528 | Stricter | |
+| The scripts of WRONG-82 and LOSS-86 lose `# Race` | 28662528, 44bce67c | Stricter | A missed precondition now fails. |
+| `random_commands.rs` refuses exit code 4; a repeated `add-shards` exits with 0 | 28d436ad | Stricter | |
+| The scripts of HANG-114, HANG-119, WRONG-111, WRONG-114, OTHER-83 and OTHER-85 lose `# Expected failure` | Various | As strict | Only comments changed. |
+| The PostgreSQL example sleeps for 1 s at its end | 79219042 | Justified | The check is unchanged, and the documented violation can occur. |
+| `interrupted-sync-is-a-violation.py`: `# Seconds: 40` instead of 20 | 36987a7c | As strict | The timeout stays 600 s. |
+| Golden files of the wire protocol | a8ac5d47 | As strict | Version 6 is unreleased. |
+
+No rule of the checker changed. A search at 8b3e9bfa, and the reading of the later documents, found no private path, person or development tool in the project.
+
+Afterwards the changelog, `loosened-checks.md` and the row of LOSS-89 were corrected, and VERDICT-74 and OTHER-85 got rows. The other problems of this table remain.

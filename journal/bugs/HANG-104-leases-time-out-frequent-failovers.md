@@ -19,4 +19,7 @@ saved `Caching` record, as before, which restores the full time. The same simula
 
 **Not covered.** Each leader still restarts the 60 s of a pin, which delays only the freeing of a removed inode (WRONG-116).
 
+**What remains.** At `27223e79`, the simulation passes with the seeds 9201 and 9203, which have 6 and 5 timeouts in that phase. Seed 9202 has 243 and is `inconclusive`, but has none with
+`--set load.leases=never`. That was not traced. Each newly dead or partitioned holder still adds one wait, which may suffice. The campaign was not repeated on processes.
+
 **Tests.** `overload/frequent-failovers-block-change-of-leased-file.py`, and the tests of short terms in `crates/service/lease/src/table/records.rs`.

@@ -14,3 +14,6 @@ releases wrote zeros, so the format keeps its version. `crates/testing/models/te
 
 **Cost.** A replica's restart waits for one more write of each witness. Process ids begin with the machine's uptime, so after a reboot of the site the replicas must raise theirs above the saved ones.
 If the witnesses return only later, that costs one election.
+
+**What remains.** An independent tester of the fix showed that a witness on a blank disk has no record of the new process, and counts at once for the old leader
+(`replication/blank-witness-lets-both-sides-commit.py`, `replication/blank-witness-confirms-stale-read.py`). `8d901c25` fails both too. No fix for that has been attempted.

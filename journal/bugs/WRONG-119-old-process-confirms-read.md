@@ -20,3 +20,6 @@ uncached read depend on a clock, which a suspended machine stops.
 
 **Cost.** With witnesses, each read round has one more request and response, and waits for the slower follower, which then gets no deferred batches. Reads, like mutations, wait while a shard has no third voter. Heartbeats and shards
 without witnesses are unchanged.
+
+**What remains.** An independent tester of the fix showed that a witness on a blank disk has no record of the new process, and counts at once for the old leader
+(`replication/blank-witness-lets-both-sides-commit.py`, `replication/blank-witness-confirms-stale-read.py`). `8d901c25` fails both too. No fix for that has been attempted.
