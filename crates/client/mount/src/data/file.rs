@@ -28,6 +28,8 @@ pub(crate) struct DataFile {
     pub(super) truncation_count: tokio::sync::Mutex<u64>,
     /// Held while the mount corrects the kernel's size.
     pub(super) validation_lock: tokio::sync::Mutex<()>,
+    /// Orders the getattrs that raise the kernel's size.
+    pub(super) growth_lock: tokio::sync::Mutex<()>,
     /// Held from a call that can return a writeback error until that error is recorded.
     pub(super) sync_lock: Mutex<()>,
 }
@@ -148,6 +150,7 @@ impl MountState {
                 state: Mutex::new(FileState { kernel_cache, ..FileState::default() }),
                 truncation_count: 0.into(),
                 validation_lock: ().into(),
+                growth_lock: ().into(),
                 sync_lock: ().into(),
             })
         };

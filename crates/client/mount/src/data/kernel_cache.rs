@@ -64,6 +64,8 @@ pub(super) struct KernelCache {
     /// The kernel's size can rise to this while it keeps its pages. Beyond it, a cached page may have zeros instead of
     /// another mount's bytes, and the kernel raises its size before it drops that page.
     safe_size: u64,
+    /// The kernel's size has reached this, by a refresh or by a write of its own.
+    reached_size: u64,
     /// Tells whether `safe_size` was confirmed during a measurement.
     pub raise_count: u64,
     /// Whether an internal setattr is to set the kernel's size.
@@ -77,7 +79,12 @@ pub(super) struct KernelCache {
 impl KernelCache {
     /// The kernel was last told `size`. With `is_certain`, it has applied that.
     pub fn new(size: u64, is_certain: bool) -> Self {
-        Self { size: is_certain.then_some(size), safe_size: size, ..Self::default() }
+        Self {
+            size: is_certain.then_some(size),
+            safe_size: size,
+            reached_size: size,
+            ..Self::default()
+        }
     }
 
     /// Must precede the reply to a request after which the kernel caches bytes up to `end_offset`.
@@ -94,6 +101,7 @@ impl KernelCache {
     /// Must precede the successful reply to a write or an allocation that the kernel takes to end at `end_offset`.
     pub fn record_extension(&mut self, end_offset: u64) {
         self.size = self.size.map(|size| size.max(end_offset));
+        self.reached_size = self.reached_size.max(end_offset);
         self.raise_safe_size(end_offset);
     }
 
@@ -104,6 +112,7 @@ impl KernelCache {
 
     /// Follows a truncation to `length`, which was measured after `raise_count` was read.
     pub fn record_length(&mut self, length: u64, raise_count: u64) {
+        self.reached_size = self.reached_size.min(length);
         if raise_count == self.raise_count {
             self.safe_size = self.safe_size.min(length);
         }
@@ -324,23 +333,41 @@ impl MountState {
     ) -> u64 {
         match usage {
             SizeUse::Unused => return file.find_outdated_end(size).unwrap_or(size),
-            SizeUse::Getattr if self.discard_last_page(file, size).await => {
-                // The discard also makes the kernel ignore this reply.
-                Box::pin(self.refresh_kernel_size(file.get_node())).await;
-            }
-            SizeUse::Correction => _ = self.discard_last_page(file, size).await,
-            SizeUse::Getattr | SizeUse::Exact => {}
+            SizeUse::Getattr => self.raise_kernel_size(file, size).await,
+            SizeUse::Correction => self.discard_last_page(file, size).await,
+            SizeUse::Exact => {}
         }
         size
     }
 
-    /// Makes it safe for the kernel to raise its size to `size`. Returns whether that has needed a discard.
-    async fn discard_last_page(&self, file: &DataFile, size: u64) -> bool {
-        let Some(end_offset) = file.find_outdated_end(size) else { return false };
+    /// Precedes a reply whose caller may map `size` bytes. A discard makes the kernel ignore every pending reply, also
+    /// that to another caller's refresh, but the caller still sees the size in it.
+    async fn raise_kernel_size(&self, file: &DataFile, size: u64) {
+        let needs_refresh = || {
+            let state = file.lock_state();
+            let cache = &state.kernel_cache;
+            state.user_count > 0
+                && cache.fill_count > 0
+                && size > cache.reached_size.min(cache.safe_size)
+        };
+        let _guard = match needs_refresh() {
+            true => Some(file.growth_lock.lock().await),
+            false => None,
+        };
+        let is_due = needs_refresh();
+        self.discard_last_page(file, size).await;
+        if is_due {
+            Box::pin(self.refresh_kernel_size(file.get_node())).await;
+            file.lock_state().kernel_cache.reached_size = size;
+        }
+    }
+
+    /// Makes it safe for the kernel to raise its size to `size`.
+    async fn discard_last_page(&self, file: &DataFile, size: u64) {
+        let Some(end_offset) = file.find_outdated_end(size) else { return };
         // It fails only at the end of the mount.
         _ = self.discard_written_pages(file, end_offset).await;
         file.lock_state().kernel_cache.raise_safe_size(size);
-        true
     }
 
     /// Follows a read at the end of `node`, which a local writer would keep from ever seeing the present `size`.
