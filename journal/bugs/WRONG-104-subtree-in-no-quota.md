@@ -13,7 +13,8 @@ visited ones, so no entry passes between them either. One pass is then complete,
 Validating a pass by the directories' ctimes never ends in a busy tree.
 
 **First attempt.** A directory lost the byte as soon as it was listed. An independent tester of the fix showed that a subdirectory then escaped the walk after an interruption, and that a
-repeated `quota set` skipped an unfinished tree, because its top looked finished. The top now loses the byte last.
+repeated `quota set` skipped an unfinished tree, because its top looked finished. The top now loses the byte last. A second tester then showed that this last write erased an
+inner project that was set meanwhile, so the walk first checks that the directory is still its own (`features/outer-assignment-erases-inner-project.py`). Overlapping commands on nested trees can still miscount.
 
 **Cost.** Two changes of each directory instead of one. Renames within a directory also fail until its tree is finished, and after an error until the command is repeated.
 

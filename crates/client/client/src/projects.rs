@@ -120,11 +120,19 @@ impl Assignment {
         let mut ancestor = Some(visit);
         while let Some(mut finished) = ancestor.and_then(Arc::into_inner) {
             if finished.is_changed {
-                ignore_removal(self.write_project(finished.directory, &[])).await?;
+                ignore_removal(self.finish_directory(finished.directory)).await?;
             }
             ancestor = finished.parent.take();
         }
         Ok((changed_count + u64::from(is_changed), subdirectories))
+    }
+
+    /// Another walk may have made `directory` part of an inner project meanwhile.
+    async fn finish_directory(&self, directory: InodeId) -> Result<()> {
+        match self.client.get_project(directory).await? == self.project {
+            true => self.write_project(directory, &[]).await,
+            false => Ok(()),
+        }
     }
 
     /// Returns whether it changed `directory`, and the result of [`Self::assign_entries`].
