@@ -14,4 +14,5 @@ reductions that its own client would not replay. Otherwise its reply waits for t
 **Cost.** An async raise waits for one flush within a flush of a new allowance, and if it needs another client's reduction.
 
 **Tests.** `history/provisional-create-spends-unsaved-unlink.py` and `history/provisional-create-spends-unsaved-limit.py`. The checker's rule `early-provisional-reply` now covers quotas, and detects the mutant
-`provisional-spends-unsaved-quota` in 7 of the first 100 seeds of `simulation-quotas.toml`.
+`provisional-spends-unsaved-quota` in 7 of the first 100 seeds of `simulation-quotas.toml`. With external faults that rule gave a false `violation` in CI, because an entry's time is
+then that of a later poll. It does not apply in that mode.

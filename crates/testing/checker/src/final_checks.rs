@@ -78,8 +78,7 @@ impl FinalChecks {
             let mut parts: Vec<_> = nodes.into_iter().map(|node| node.findings).collect();
             let build_state =
                 |shard| ShardState::new(shard, self.initial.clone(), self.spill.clone());
-            let (uncertainty, mut findings) =
-                (self.config.clock_uncertainty, self.check_evictions());
+            let mut findings = self.check_evictions();
             backups = check_backups(
                 &self.router.backups,
                 &self.shards,
@@ -89,7 +88,7 @@ impl FinalChecks {
             );
             self.check_subscriptions(&mut findings);
             let ledgers = Vec::from_iter(self.shards.iter().map(|shard| &shard.quotas));
-            check_quotas(&ledgers, uncertainty, &mut findings);
+            check_quotas(&ledgers, &self.config, &mut findings);
             parts.push(findings);
             if spill_error.is_none() {
                 parts.into_iter().for_each(|part| self.findings.merge_findings(part));

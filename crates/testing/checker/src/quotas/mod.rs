@@ -15,7 +15,7 @@ use self::ledger::{Change, Refusal, Revision};
 pub(crate) use self::ledger::{Ledger, UsageChanges, compute_usage_changes};
 use crate::partition::END_OF_TIME;
 use crate::rule::Findings;
-use crate::{Actor, Rule, Step};
+use crate::{Actor, Config, Rule, Step};
 
 /// The inodes and the bytes, or a change of them.
 type Amounts = [i128; 2];
@@ -92,7 +92,7 @@ struct QuotaChecker<'a> {
 /// `ledgers` is indexed by shard.
 pub(crate) fn check_quotas(
     ledgers: &[&Ledger],
-    clock_uncertainty: Duration,
+    &Config { clock_uncertainty, has_polled_entries, .. }: &Config,
     findings: &mut Findings,
 ) {
     let Some(ledger) = ledgers.get(usize::from(QUOTA_SHARD.0)) else { return };
@@ -102,7 +102,10 @@ pub(crate) fn check_quotas(
         for index in 0..AMOUNT_NAMES.len() {
             let usage = Usage::new(ledgers, quota, index);
             upper_bounds.insert((quota, index), usage.build_upper_bound());
-            checker.check_provisional_raises((quota, index), revisions, &usage);
+            // The time of a poll does not show that a reduction was unsaved before it.
+            if !has_polled_entries {
+                checker.check_provisional_raises((quota, index), revisions, &usage);
+            }
             checker.check_bound((quota, index), revisions, usage);
         }
     }
