@@ -106,3 +106,9 @@ A second reader who wrote none of the changes read the differences. Nothing was 
 No rule of the checker changed. A search at 8b3e9bfa, and the reading of the later documents, found no private path, person or development tool in the project.
 
 Afterwards the changelog, `loosened-checks.md` and the row of LOSS-89 were corrected, and VERDICT-74 and OTHER-85 got rows. The other problems of this table remain.
+
+## Without a second reader
+
+- The script of OTHER-89, an open bug, got `# Race`. In two CI runs its first attempt read negative counter differences, as after a change of the leader.
+- The checker's new rule for provisional raises under a quota does not apply with external faults (WRONG-98).
+- Two golden files of wire version 6 were regenerated for `LogStatus::archived_bytes`.

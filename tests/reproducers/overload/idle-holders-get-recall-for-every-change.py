@@ -1,5 +1,6 @@
 # Bug: OTHER-89
 # Expected failure: \d{3,} recalls for each
+# Race: the recalls must not depose the leader, whose counters the script reads
 # Seconds: 45
 # Cores: 4
 """Idle clients whose leases have expired get and acknowledge a recall for every change, which slows the writer.
