@@ -1,4 +1,6 @@
 # Bug: WRONG-126
+# Expected failure: [1-9] readers got SIGBUS
+# Race: the kernel must ignore both a getattr's reply and the refresh of its size
 # Seconds: 8
 # Cores: 2
 """One mount appends to a file, which is never truncated. Three processes on another mount map the size that `fstat`
